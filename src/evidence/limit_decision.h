@@ -29,6 +29,8 @@ struct LinkTraffic {
   double client_pps = 0;          // Of the SYNs whose handshakes complete.
   double transit_client_pps = 0;  // The same for other entries' SYNs that cross the link.
   double unserved_pps = 0;        // Of SYNs to many addresses or ports that answer no SYN.
+  double answered_pps = 0;        // The part of `delivered_pps` on whose flows the victim sends.
+  double proven_pps = 0;  // Beside `delivered_pps`: proven packets that the filter matches too.
   // The probe's counts, which are before any limit. Both are 0 if unknown.
   double offered_pps = 0;
   double peak_pps = 0;         // Of the retention window.

@@ -65,7 +65,7 @@ WeightedSamples limit_repeats(const WeightedSamples& samples, size_t max_repeat_
   WeightedSamples limited{.duration = samples.duration,
                           .unanswered_duration = samples.unanswered_duration,
                           .unanswered_end = samples.unanswered_end,
-                          .requests = samples.requests,
+                          .has_quotes = samples.has_quotes,
                           .is_partial = samples.is_partial};
   limited.widen_errors(samples);
   for (size_t index = 0; index < samples.samples.size(); ++index) {

@@ -4,9 +4,9 @@
 #include <algorithm>
 #include <vector>
 
+#include "packet/flow_key.h"
 #include "packet/sample_batch.h"
 #include "profile/observed_packet.h"
-#include "profile/solicited_replies.h"
 
 namespace bifrost {
 
@@ -43,6 +43,8 @@ struct SampleDetail {
   bool lacks_link_outcomes = false;    // A SYN from a probe that gave no handshake in this batch.
   // Below 1 if the handshakes come from other probes, which sample a smaller part of the SYNs.
   double handshake_sampling_ratio = 1;
+  FlowLabel flow = FlowLabel::kUnknown;
+  FlowKey quoted_flow = 0;  // For an ICMP error.
 };
 
 struct WeightedSamples : SampleSet {
@@ -53,7 +55,7 @@ struct WeightedSamples : SampleSet {
   // For this long before `unanswered_end`, the probes had no gap and the victim answered no SYN.
   Duration unanswered_duration{};
   TimePoint unanswered_end;
-  SentRequests requests;          // Those of the victim during `duration`.
+  bool has_quotes = false;        // The source supplies SampleDetail::quoted_flow.
   bool is_partial = false;        // A probe did not answer, so the samples may lack whole entries.
   bool is_second_lookup = false;  // See EvidenceWindow::start_second_lookup().
 
@@ -61,7 +63,8 @@ struct WeightedSamples : SampleSet {
   // `pps_per_packet` converts the weight to a rate.
   ObservedPacket get_packet(size_t index, double pps_per_packet = 1) const {
     const SampleDetail& detail = details[index];
-    return {samples[index].input, detail.ttl, detail.handshake, detail.weight * pps_per_packet};
+    return {samples[index].input,           detail.ttl, detail.handshake,
+            detail.weight * pps_per_packet, false,      detail.flow};
   }
   // A stalled probe reads a backlog at once, but its packets took longer to arrive.
   Duration get_backlog_duration() const;

@@ -184,8 +184,9 @@ void IncidentDriver::advance_stream(SampleStream& stream) {
     case SampleSource::kOffered:
       offered_samples_.remove_unusable(settings_.filter, loop_.now());
       if (offered_samples_.get_size() == 0) return schedule_step(loop_.now());
-      return start_round(stream, offered_samples_.take_samples(
-                                     stream.schedule.get_sample_count(is_urgent(stream))));
+      collect_samples(stream, offered_samples_.take_samples(
+                                  stream.schedule.get_sample_count(is_urgent(stream))));
+      return schedule_step(loop_.now());
     case SampleSource::kLinks:
       // Link samples judge SYNs by their rate unless the victim has seen an answer by now.
       if (!profile_.normal.are_answers_visible && !monitor_.is_measuring() &&
@@ -246,7 +247,7 @@ TimePoint IncidentDriver::get_due_time(const SampleStream& stream) const {
       break;
     case SampleSource::kOffered:
       // In a large alliance, a round right after the first would cost much and find the same.
-      has_samples = offered_samples_.get_size() > 0 &&
+      has_samples = has_samples && offered_samples_.get_size() > 0 &&
                     (get_member_count() < kMinSurveyMemberCount || is_urgent(stream) ||
                      loop_.now() >= start_time_ + kEvidenceWindow);
       break;
@@ -405,18 +406,25 @@ void IncidentDriver::sample_hiding_links() {
   link_stream_.is_collecting = true;
   const auto handle_samples = [this](const WeightedSamples& samples) {
     link_sample_time_ = loop_.now();
+    if (!samples.samples.empty()) return collect_samples(link_stream_, samples);
     link_stream_.is_collecting = false;
-    if (samples.samples.empty()) {
-      link_stream_.schedule.record_round(loop_.now());
-    } else {
-      link_stream_.unsent_samples = samples;
-    }
+    link_stream_.schedule.record_round(loop_.now());
     resume_steps();
   };
   request_link_samples(loop_, environment_.requester,
                        {settings_.id, settings_.filter, list_hiding_links(),
                         std::min(loop_.now() - link_sample_time_, kMaxSampledDuration)},
                        guard_.wrap_callback(handle_samples));
+}
+
+void IncidentDriver::collect_samples(SampleStream& stream, WeightedSamples samples) {
+  stream.is_collecting = true;
+  monitor_.get_flow_labeller().label_samples(std::move(samples), settings_.filter.destination,
+                                             [this, &stream](WeightedSamples labelled) {
+                                               stream.is_collecting = false;
+                                               stream.unsent_samples = std::move(labelled);
+                                               resume_steps();
+                                             });
 }
 
 void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& batch) {
@@ -429,16 +437,6 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
   if (&stream == &history_stream_) stream = {stream.source, stream.schedule};
   if (const Member* member = environment_.roster.get()->find_member(environment_.local_asn)) {
     profile_.normal.internal_prefixes = member->prefixes;
-  }
-  if (&stream != &link_stream_) {
-    connected_hosts_.add_samples(samples, filter.destination, profile_.normal.packets,
-                                 &stream == &own_stream_);
-  }
-  profile_.normal.connected_hosts = connected_hosts_.list_hosts();
-  profile_.normal.solicited_replies.clear();
-  for (const TrafficGroup& group : own_stream_.groups) {
-    if (group.requested_pps > 0 && (&stream == &offered_stream_ || &stream == &link_stream_))
-      profile_.normal.solicited_replies.push_back({group.filter, group.requested_pps});
   }
   const EarlierFlood earlier_flood = get_earlier_flood(stream);
   bool is_useful = stream.update_groups(samples, filter, profile_.normal, limited, earlier_flood);
@@ -461,9 +459,7 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
       (has_reachable_probe_ || measurement_time_ > loop_.now() - kEvidenceWindow))
     stream.adopt_rate_tests(own_stream_, victim_.is_complete);
   RoundRequest request = build_request(is_urgent(stream) && stream.schedule.expects_progress());
-  // One link's probe cannot tell backscatter from a flood.
-  if (&stream == &own_stream_ && may_send_limit_request() &&
-      !may_include_backscatter(samples.samples, filter.destination)) {
+  if (&stream == &own_stream_ && may_send_limit_request()) {
     request.limit_request = encode_limit_request(samples, stream.groups, get_figures());
     *request.limit_request->mutable_merged_incident_ids() =
         lease_controller_.list_other_ids(request.incident_id);
@@ -544,8 +540,6 @@ void IncidentDriver::start_status_round() {
 RoundRequest IncidentDriver::build_request(bool has_priority) const {
   std::vector<TrafficFilter> filters{settings_.filter};
   const auto add_filter = [&](const TrafficFilter& filter) {
-    // Without a count of the connected hosts, the rest of their vector is judged by its samples.
-    if (filter.pattern.sources.size() > HeaderPattern::kMaxSourceCount) return;
     if (filters.size() <= kMaxFurtherFilterCount && std::ranges::count(filters, filter) == 0 &&
         settings_.filter.destination.contains(filter.destination)) {
       filters.push_back(filter);
@@ -568,9 +562,6 @@ RoundRequest IncidentDriver::build_request(bool has_priority) const {
         if (may_overlap(group.filter, earlier.filter)) add_filter(earlier.filter);
       }
     }
-  }
-  for (const TrafficGroup& group : own_stream_.groups) {
-    if (group.is_signature) add_filter(exclude_solicited_hosts(own_stream_.groups, group.filter));
   }
   std::ranges::for_each(enclosing_rules_.list_counted_filters(), add_filter);
   std::ranges::for_each(aggregate_scope_.list_counted_filters(), add_filter);

@@ -12,7 +12,6 @@
 #include "incident/leasing/lease_controller.h"
 #include "incident/planning/aggregate_scope.h"
 #include "incident/planning/enclosing_rules.h"
-#include "incident/sampling/connected_hosts.h"
 #include "incident/sampling/offered_sample_queue.h"
 #include "incident/sampling/round_sender.h"
 #include "incident/sampling/victim_monitor.h"
@@ -85,6 +84,8 @@ class IncidentDriver {
   void update_profile(VictimProfile profile, bool is_complete);
   void detect_rise(const Measurement& measurement);
   void sample_hiding_links();
+  // Labels `samples`, which become the unsent ones of `stream`.
+  void collect_samples(SampleStream& stream, WeightedSamples samples);
 
   void start_round(SampleStream& stream, const WeightedSamples& batch);
   bool resume_round();
@@ -114,10 +115,6 @@ class IncidentDriver {
   VictimMonitor monitor_{loop_, environment_.probes};
   Measurement victim_;  // The latest one that a probe answered, without samples.
   VictimProfile profile_;
-  ConnectedHostTracker connected_hosts_{loop_, environment_.probes, [this] {
-                                          own_stream_.schedule.request_round();
-                                          resume_steps();
-                                        }};
   SampleStream own_stream_{SampleSource::kVictim};
   SampleStream offered_stream_{SampleSource::kOffered};
   SampleStream history_stream_{SampleSource::kHistory};

@@ -18,11 +18,7 @@ constexpr size_t kEvidenceFactor = 4;
 
 GroupMessage encode_group(const TrafficGroup& group) {
   GroupMessage message;
-  // Only connected hosts can be more. They get no rule, and the request lists their samples.
-  TrafficFilter filter = group.filter;
-  filter.pattern.sources.resize(
-      std::min(filter.pattern.sources.size(), HeaderPattern::kMaxSourceCount));
-  *message.mutable_filter() = to_wire(filter);
+  *message.mutable_filter() = to_wire(group.filter);
   *message.mutable_plain_filter() = to_wire(group.plain_filter);
   message.set_is_signature(group.is_signature);
   message.set_normal_pps(group.normal_pps);
@@ -246,6 +242,12 @@ wire::LimitRequest encode_limit_request(const WeightedSamples& samples,
   for (size_t index = 0; index < groups.size(); ++index) {
     GroupMessage& message = *request.add_groups() = encode_group(groups[index]);
     *message.mutable_samples() = encode_index_set(group_samples[index]);
+    // A link's count of the vector includes its proven packets.
+    if (std::ranges::any_of(groups, [&](const TrafficGroup& other) {
+          return other.is_proven && other.filter == groups[index].filter;
+        })) {
+      message.set_is_overlapped(true);
+    }
     if (!group_samples[index].empty()) message.set_sample_pps(pps_per_packet * min_weights[index]);
   }
   *request.mutable_completed_samples() = encode_index_set(complete_samples);

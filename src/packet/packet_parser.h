@@ -9,7 +9,7 @@
 #include <string>
 #include <tl/expected.hpp>
 
-#include "packet/digest_input.h"
+#include "packet/flow_key.h"
 #include "packet/instruction_set.h"
 
 namespace bifrost {
@@ -55,12 +55,14 @@ struct ParsedPacket {
 // `frame` is the captured bytes, which may end before the packet does.
 tl::expected<ParsedPacket, SkipReason> parse_packet(ByteSpan frame, LinkType link_type);
 
-// The unit of work of a capture thread. It fits in the L1 cache (17 KiB); reuse one per thread.
+// The unit of work of a capture thread. It fits in the L1 cache (19 KiB); reuse one per thread.
 struct PacketBatch {
   static constexpr size_t kCapacity = 256;
 
   alignas(64) std::array<DigestInput, kCapacity> inputs;
   std::array<uint8_t, kCapacity> ttls{};
+  // Set only for ICMP errors. See find_quoted_flow().
+  std::array<FlowKey, kCapacity> quoted_flows{};
   size_t packet_count = 0;
   uint16_t max_upper_layer_length = 0;
   std::array<uint32_t, kSkipReasonCount> skip_counts{};  // Indexed by SkipReason.

@@ -86,6 +86,7 @@ class HandshakeRecorder {
     hash_ = hash;
   }
   bool is_recording() const { return servers_ != nullptr; }
+  const PrefixIndex& get_servers() const { return *servers_; }  // Requires is_recording().
 
   // Requires is_recording(). The packets arrived within `max_read_delay_ms` before `now`.
   void add_packets(const PacketBatch& batch, const PacketColumns& columns, TimePoint now,

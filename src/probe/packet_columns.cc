@@ -14,6 +14,11 @@ void transpose_inputs(const PacketBatch& batch, ColumnFields& fields) {
     const DigestInput& input = batch.inputs[index];
     fields.subnet_high_bytes[index] = input.get_destination_subnet_key() >> 8;
     fields.subnet_low_bytes[index] = input.get_destination_subnet_key();
+    const uint8_t* source_subnet_end =
+        &input.bytes[input.is_ipv6() ? DigestInput::kIpv6SourceOffset + 4
+                                     : DigestInput::kIpv4SourceOffset + 1];
+    fields.source_high_bytes[index] = source_subnet_end[0];
+    fields.source_low_bytes[index] = source_subnet_end[1];
     fields.partitions[index] = get_sample_partition(input);
     fields.tcp_flags[index] = input.bytes[DigestInput::kUpperLayerOffset + 13];
     fields.sources[index] = load_little_u32(&input.bytes[DigestInput::kIpv4SourceOffset]);
@@ -22,12 +27,14 @@ void transpose_inputs(const PacketBatch& batch, ColumnFields& fields) {
 }
 
 // Each predicate tests one input. Its overload of match_group() tests kMatchedGroupSize inputs.
-struct DestinationPredicate {
+struct SubnetPredicate {
   const SubnetFilter& filter;
+  const PacketColumn<uint8_t>& high_bytes;
+  const PacketColumn<uint8_t>& low_bytes;
 
-  bool operator()(const ColumnFields& fields, size_t index) const {
-    return filter.high_bytes.contains(fields.subnet_high_bytes[index]) &&
-           filter.low_bytes.contains(fields.subnet_low_bytes[index]);
+  bool operator()(const ColumnFields& /*fields*/, size_t index) const {
+    return filter.high_bytes.contains(high_bytes[index]) &&
+           filter.low_bytes.contains(low_bytes[index]);
   }
 };
 
@@ -101,10 +108,14 @@ struct WordColumns {
     // The destination field of the other family is zero.
     __v8su folded = header[3];
     __v8su subnets = header[3] >> 8;
+    __v8su source_subnets = header[2] >> 8;
     if (_mm256_movemask_ps(__m256(header[0] << kIpv6Shift)) != 0) {
       const auto [address] = load_word_columns(inputs, DigestInput::kIpv6DestinationOffset);
       folded ^= address[0] ^ address[1] ^ address[2] ^ address[3];
       subnets |= address[1];
+      const auto [source] = load_word_columns(inputs, DigestInput::kIpv6SourceOffset);
+      source_subnets = __v8su(_mm256_blendv_ps(__m256(source_subnets), __m256(source[1]),
+                                               __m256(header[0] << kIpv6Shift)));
     }
     folded ^= folded << 16;
     folded ^= folded << 8;
@@ -117,6 +128,10 @@ struct WordColumns {
     boost::endian::store_little_s64(&fields.subnet_low_bytes[index], columns[1]);
     boost::endian::store_little_s64(&fields.tcp_flags[index], columns[2]);
     boost::endian::store_little_s64(&fields.partitions[index], columns[3]);
+    const __m256i source_columns = _mm256_permutevar8x32_epi32(
+        _mm256_shuffle_epi8(__m256i(source_subnets), byte_order), word_order);
+    boost::endian::store_little_s64(&fields.source_high_bytes[index], source_columns[0]);
+    boost::endian::store_little_s64(&fields.source_low_bytes[index], source_columns[1]);
   }
 }
 
@@ -151,8 +166,10 @@ struct WordColumns {
                                   _mm512_shuffle_i32x4(rows[2], rows[3], 0x44)};
     const __m512i upper_layers[2] = {_mm512_shuffle_i32x4(rows[0], rows[1], 0xee),
                                      _mm512_shuffle_i32x4(rows[2], rows[3], 0xee)};
-    _mm512_storeu_si512(&fields.sources[index],
-                        _mm512_shuffle_i32x4(addresses[0], addresses[1], 0x88));
+    const auto sources = __v16su(_mm512_shuffle_i32x4(addresses[0], addresses[1], 0x88));
+    _mm512_storeu_si512(&fields.sources[index], __m512i(sources));
+    store_lane_bytes(sources >> 8, &fields.source_high_bytes[index]);
+    store_lane_bytes(sources >> 16, &fields.source_low_bytes[index]);
     _mm512_storeu_si512(&fields.ports[index],
                         _mm512_shuffle_i32x4(upper_layers[0], upper_layers[1], 0x88));
     const auto destinations = __v16su(_mm512_shuffle_i32x4(addresses[0], addresses[1], 0xdd));
@@ -200,10 +217,10 @@ struct WordColumns {
   return _mm256_movemask_epi8(__m256i((bits & masks) == masks));
 }
 
-[[BIFROST_AVX2_TARGET]] inline uint32_t match_group(DestinationPredicate predicate,
-                                                    const ColumnFields& fields, size_t start) {
-  return match_byte_set(predicate.filter.high_bytes, &fields.subnet_high_bytes[start]) &
-         match_byte_set(predicate.filter.low_bytes, &fields.subnet_low_bytes[start]);
+[[BIFROST_AVX2_TARGET]] inline uint32_t match_group(SubnetPredicate predicate,
+                                                    const ColumnFields& /*fields*/, size_t start) {
+  return match_byte_set(predicate.filter.high_bytes, &predicate.high_bytes[start]) &
+         match_byte_set(predicate.filter.low_bytes, &predicate.low_bytes[start]);
 }
 
 [[BIFROST_AVX2_TARGET]] inline uint32_t match_group(FlagsPredicate predicate,
@@ -285,7 +302,13 @@ InputBits PacketColumns::select_matching(const auto& predicate) const {
 }
 
 InputBits PacketColumns::select_destinations(const SubnetFilter& filter) const {
-  return select_matching(DestinationPredicate{filter});
+  return select_matching(
+      SubnetPredicate{filter, fields_.subnet_high_bytes, fields_.subnet_low_bytes});
+}
+
+InputBits PacketColumns::select_sources(const SubnetFilter& filter) const {
+  return select_matching(
+      SubnetPredicate{filter, fields_.source_high_bytes, fields_.source_low_bytes});
 }
 
 InputBits PacketColumns::select_handshake_flags(uint8_t flags) const {

@@ -46,6 +46,8 @@ class PacketColumns {
   struct Fields {
     PacketColumn<uint8_t> subnet_high_bytes;  // Of the destination.
     PacketColumn<uint8_t> subnet_low_bytes;
+    PacketColumn<uint8_t> source_high_bytes;  // The same of the source.
+    PacketColumn<uint8_t> source_low_bytes;
     PacketColumn<uint8_t> partitions;  // See get_sample_partition().
     PacketColumn<uint8_t> tcp_flags;   // The byte at their offset, whatever the protocol.
     PacketColumn<uint32_t> sources;    // These two as in FlowHash.
@@ -58,6 +60,7 @@ class PacketColumns {
   uint8_t get_partition(size_t index) const { return fields_.partitions[index]; }
 
   InputBits select_destinations(const SubnetFilter& filter) const;
+  InputBits select_sources(const SubnetFilter& filter) const;
   // The inputs whose SYN, RST and ACK flags equal `flags`, and some of other protocols.
   InputBits select_handshake_flags(uint8_t flags) const;
   // The inputs whose value is at most the maximum of their partition.

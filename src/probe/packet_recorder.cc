@@ -7,9 +7,11 @@ PacketRecorder::PacketRecorder(EventLoop& loop, DigestStore& store,
                                std::function<void()> on_surge)
     : clock_(loop), on_surge_(std::move(on_surge)) {
   for (const Direction direction : directions) {
-    recordings_[direction].emplace(
-        Recording{store.add_writer(direction), RateSampler(loop.generate_random()),
-                  SampleRing(loop.generate_random()), HandshakeRecorder(loop.generate_random())});
+    DigestWriter& writer = store.add_writer(direction);
+    const std::array seeds = {loop.generate_random(), loop.generate_random(),
+                              loop.generate_random()};
+    recordings_[direction].emplace(Recording{writer, RateSampler(seeds[0]), SampleRing(seeds[1]),
+                                             HandshakeRecorder(seeds[2]), FlowTable(~seeds[2])});
   }
 }
 
@@ -28,7 +30,7 @@ void PacketRecorder::sample_packets(const PacketBatch& batch, Recording& recordi
     on_surge_();
   }
   const TimePoint now = clock_.now();
-  recording.rate_sampler.add_packets(batch, now);
+  recording.rate_sampler.add_packets(batch);
   recording.filter_counter.add_packets(batch);
   recording.silence_tracker.add_packets(batch.packet_count, now);
   if (!recording.sample_ring.is_sampling() && !recording.handshake_recorder.is_recording()) return;
@@ -39,6 +41,8 @@ void PacketRecorder::sample_packets(const PacketBatch& batch, Recording& recordi
   }
   if (recording.handshake_recorder.is_recording()) {
     recording.handshake_recorder.add_packets(batch, columns, now, max_read_delay_ms);
+    recording.flow_table.add_packets(batch, columns, recording.handshake_recorder.get_servers(),
+                                     now);
   }
 }
 

@@ -1,5 +1,6 @@
-// Everything that a probe does per packet: digests, the rate sample, watch counts, samples and
-// handshakes. This is the only state that a capture thread shares with the event loop's thread.
+// Everything that a probe does per packet: digests, the rate sample, watch counts, samples,
+// handshakes and flows. This is the only state that a capture thread shares with the event loop's
+// thread.
 #pragma once
 
 #include <functional>
@@ -10,6 +11,7 @@
 #include "capture/capture_input.h"
 #include "digest/digest_store.h"
 #include "probe/filter_counter.h"
+#include "probe/flow_table.h"
 #include "probe/handshake_recorder.h"
 #include "probe/rate_sample.h"
 #include "probe/sample_ring.h"
@@ -23,6 +25,7 @@ struct Recording {
   RateSampler rate_sampler;
   SampleRing sample_ring;
   HandshakeRecorder handshake_recorder;
+  FlowTable flow_table;
   FilterCounter filter_counter;
   SilenceTracker silence_tracker;
   uint64_t new_packet_count = 0;

@@ -48,6 +48,7 @@ void PacketSampler::start_slice() {
                                    [&](const auto& entry) { return entry.second.expiry < now; });
     std::vector<RetainedSample> samples;
     recorders_.visit_recordings(direction, [&](Recording& recording) {
+      recording.flow_table.remove_flows_before(now - retention_);
       std::vector<RetainedSample> slice = recording.sample_ring.take_slice();
       if (samples.empty()) return samples.swap(slice);
       samples.insert(samples.end(), slice.begin(), slice.end());

@@ -65,6 +65,8 @@ class PacketSampler {
       }
     });
   }
+  RecorderGroup& get_recorders() const { return recorders_; }
+  TimePoint get_time() const { return loop_.now(); }
   Duration get_retention() const { return retention_; }
   // The handshakes of the own prefixes that are sampled.
   HandshakeMonitor& get_handshakes() { return handshakes_; }

@@ -1,5 +1,7 @@
 #include "probe/profile_keeper.h"
 
+#include "probe/flow_queries.h"
+
 namespace bifrost {
 namespace {
 
@@ -86,6 +88,7 @@ void ProfileKeeper::learn_second(Direction direction, std::span<const RecordedSe
       second.packets.push_back(packet);
     }
   });
+  label_link_flows(sampler_.get_recorders(), direction, second.duration, second.packets);
   const HandshakeTracker& tracker = handshakes_.get_tracker(direction);
   second.completion_factor = tracker.get_completion_factor();
   second.are_answers_known = tracker.get_known_time(start, end) == second.duration;

@@ -34,7 +34,9 @@ size_t get_network_size(bool is_ipv6) {
 
 ProfileSample make_profile_sample(const RetainedSample& retained) {
   const DigestInput& input = retained.sample.input;
-  ProfileSample sample{.packet_count = 1 / retained.probability, .ttl = retained.ttl};
+  ProfileSample sample{.packet_count = 1 / retained.probability,
+                       .ttl = retained.ttl,
+                       .is_proven = retained.flow == FlowLabel::kProven};
   const auto keep_bytes = [&](size_t offset, size_t size) {
     std::memcpy(&sample.header[offset], &input.bytes[offset], size);
   };
@@ -421,7 +423,8 @@ std::vector<ObservedPacket> ProfileTable::draw_packets(const Prefix& destination
       packets.push_back({.input = restore_input(sample, sample.destination),
                          .ttl = sample.ttl,
                          .weight_pps = sample.packet_count,
-                         .is_provisional = sample.provisional_minutes > 0});
+                         .is_provisional = sample.provisional_minutes > 0,
+                         .flow = sample.is_proven ? FlowLabel::kProven : FlowLabel::kUnknown});
     }
   }
   packets.resize(std::min(packets.size(), max_count));
@@ -476,6 +479,7 @@ wire::StoredProfiles::Table ProfileTable::encode() const {
         stored.mutable_ttls()->push_back(char(sample.ttl));
         stored.add_packet_counts(sample.packet_count);
         stored.mutable_provisional_minutes()->push_back(char(sample.provisional_minutes));
+        stored.add_are_proven(sample.is_proven);
       }
     }
     for (const auto& [network, count] : rank_sources(host.source_counts, SIZE_MAX)) {
@@ -516,6 +520,8 @@ Result<ProfileTable> ProfileTable::decode(const wire::StoredProfiles::Table& mes
       if (index < stored.provisional_minutes().size()) {
         sample.provisional_minutes = uint8_t(stored.provisional_minutes()[index]);
       }
+      sample.is_proven =
+          std::cmp_less(index, stored.are_proven_size()) && stored.are_proven(int(index));
       std::memcpy(sample.header.data(), &stored.headers()[index * kHeaderSize], kHeaderSize);
       host.strata[get_vector_mask(restore_input(sample, address))].push_back(sample);
     }

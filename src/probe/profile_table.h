@@ -23,6 +23,7 @@ struct ProfileSample {
   float packet_count = 0;  // That the sample stands for.
   uint8_t ttl = 0;
   uint8_t provisional_minutes = 0;  // Left until it can no longer be the start of a flood.
+  bool is_proven = false;
 };
 
 // One second's samples of the traffic toward the own prefixes.

@@ -73,15 +73,6 @@ std::optional<Vector> find_reply_vector(const RateEntry& entry) {
   return std::nullopt;
 }
 
-// True if the payload of `udp` starts with a standard query that has one question and no answer.
-bool has_dns_query_header(const DigestInput& udp) {
-  constexpr size_t kPayloadOffset = DigestInput::kUpperLayerOffset + 8;
-  // Omits the ID and the flags RD, AD and CD.
-  constexpr uint64_t kHeaderMask = 0x0000'fecf'ffff'ffff;
-  constexpr uint64_t kQueryHeader = 0x0000'0000'0001'0000;
-  return (load_big_u64(&udp.bytes[kPayloadOffset]) & kHeaderMask) == kQueryHeader;
-}
-
 bool matches_entry(const TrafficFilter& filter, const RateEntry& entry) {
   const auto matches_port = [&](std::optional<uint16_t> expected, uint16_t actual) {
     return !expected || (entry.has_ports && expected == actual);
@@ -195,19 +186,10 @@ TrafficCount RateSample::count_packets(const TrafficFilter& filter) const {
   return count;
 }
 
-void RateSampler::add_packets(const PacketBatch& batch, TimePoint now) {
+void RateSampler::add_packets(const PacketBatch& batch) {
   size_t index = skip_count_;
   for (; index < batch.packet_count; index += 1 + random_.generate_skip_count(1 / weight_)) {
     entries_.push_back(make_entry(batch.inputs[index], batch.ttls[index], weight_));
-    if (const std::optional<Vector> vector = find_reply_vector(entries_.back())) {
-      requests_.push_back({get_source_key(batch.inputs[index]),
-                           entries_.back().destination,
-                           *vector,
-                           {weight_, weight_ * weight_},
-                           {now, now, now},
-                           entries_.back().source_port,
-                           has_dns_query_header(batch.inputs[index])});
-    }
     if (entries_.size() == kMaxSampledCount) halve_sample();
   }
   skip_count_ = index - batch.packet_count;

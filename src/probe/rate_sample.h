@@ -11,7 +11,6 @@
 #include "packet/packet_parser.h"
 #include "packet/traffic_filter.h"
 #include "probe/prefix_index.h"
-#include "probe/request_table.h"
 #include "probe/sampling_random.h"
 
 namespace bifrost {
@@ -107,19 +106,15 @@ class RateSampler {
  public:
   explicit RateSampler(uint64_t seed) : random_(seed) {}
 
-  void add_packets(const PacketBatch& batch, TimePoint now);
+  void add_packets(const PacketBatch& batch);
   // Returns the sample of the packets since the last call, not compacted.
   RateSample take_sample();
-  // The requests among the packets that were chosen since the last take_requests().
-  const std::vector<RequestEntry>& get_requests() const { return requests_; }
-  std::vector<RequestEntry> take_requests() { return std::exchange(requests_, {}); }
 
  private:
   void halve_sample();
 
   SamplingRandom random_;
   std::vector<RateEntry> entries_;
-  std::vector<RequestEntry> requests_;
   double weight_ = 1;  // The inverse of the sampling probability.
   size_t skip_count_ = 0;
   uint64_t packet_count_ = 0;

@@ -5,8 +5,9 @@
 #include <span>
 #include <vector>
 
+#include "packet/flow_key.h"
 #include "packet/sample_batch.h"
-#include "packet/traffic_filter.h"
+#include "profile/observed_packet.h"
 
 namespace bifrost {
 
@@ -30,8 +31,10 @@ struct RetainedSample {
   float probability = 1;
   uint32_t max_read_delay_ms = 0;  // The packet arrived at most this long before sample.time.
   uint8_t ttl = 0;
-  bool is_completed = false;  // For an answered SYN.
-  uint32_t ack_number = 0;    // For an answered SYN: the number that completes it.
+  bool is_completed = false;             // For an answered SYN.
+  FlowLabel flow = FlowLabel::kUnknown;  // Set by label_link_flows().
+  uint32_t ack_number = 0;               // For an answered SYN: the number that completes it.
+  FlowKey quoted_flow = 0;               // For an ICMP error.
 
   bool matches(const TrafficFilter& filter) const {
     return filter.matches_with_ttl(sample.input, ttl);

@@ -1,9 +1,7 @@
 #include "probe/sample_responder.h"
 
-#include <cmath>
-#include <ranges>
-
 #include "common/protocol_limits.h"
+#include "probe/flow_queries.h"
 #include "profile/profile_encoding.h"
 
 namespace bifrost {
@@ -24,8 +22,10 @@ void SampleResponder::encode_samples(std::span<const RetainedSample> samples,
 
 Result<> SampleResponder::handle_request(const wire::SampleRequest& request,
                                          const PeerStatus& manager, Callback on_done) {
-  if (request.has_awaited_acks()) {
-    BIFROST_ASSIGN(wire::SampleResponse response, find_awaited_acks(request, manager));
+  if (request.has_awaited_acks() || request.has_flow_lookup()) {
+    BIFROST_ASSIGN(wire::SampleResponse response, request.has_flow_lookup()
+                                                      ? look_up_flows(request, manager)
+                                                      : find_awaited_acks(request, manager));
     on_done(std::move(response));
     return {};
   }
@@ -54,7 +54,13 @@ Result<> SampleResponder::handle_request(const wire::SampleRequest& request,
     if (!sampler_.is_own_prefix(filter.destination)) return on_done(std::move(response));
 
     if (request.max_handshake_count() > 0) {
-      add_request_reports(filter.destination, direction, drawn, response);
+      if (std::ranges::any_of(drawn.samples, &RetainedSample::quoted_flow)) {
+        for (const RetainedSample& retained : drawn.samples)
+          response.add_quoted_flows(retained.quoted_flow);
+      }
+      for (wire::FlowReport& report :
+           build_flow_reports(sampler_.get_recorders(), filter.destination, sampler_.get_time()))
+        *response.add_flows() = std::move(report);
       *response.mutable_handshakes() =
           build_handshake_report(filter, direction, handshake_start.value_or(drawn.start),
                                  drawn.end, request.max_handshake_count());
@@ -131,40 +137,27 @@ Result<wire::SampleResponse> SampleResponder::find_awaited_acks(const wire::Samp
   return response;
 }
 
-void SampleResponder::add_request_reports(const Prefix& clients, Direction direction,
-                                          const DrawnSamples& drawn,
-                                          wire::SampleResponse& response) const {
-  constexpr size_t kMaxReportCount = 64;
-  constexpr size_t kMaxDrawnServerCount = 256;
-  SentRequests requests =
-      monitor_.count_requests(clients, kDirections[1 - direction], drawn.start, drawn.end);
-  add_requests(monitor_.count_requests(clients, direction, drawn.start, drawn.end), -1, requests);
-  std::vector<std::pair<SentRequests::key_type, RequestCount>> largest(requests.begin(),
-                                                                       requests.end());
-  std::ranges::stable_sort(largest, std::greater{}, [](const auto& element) {
-    return std::pair(!element.first.second, std::abs(element.second.count));
-  });
-  const auto add_report = [&](const SentRequests::key_type& key) -> wire::RequestReport& {
-    const auto& [vector, server] = key;
-    wire::RequestReport& report = *response.add_requests();
-    report.set_reply_vector(vector);
-    if (server) *report.mutable_server() = to_wire(Prefix{*server, server->get_bit_count()});
-    return report;
-  };
-  for (const auto& [key, each] : largest | std::views::take(kMaxReportCount)) {
-    wire::RequestReport& report = add_report(key);
-    report.set_count(each.count);
-    report.set_variance(each.variance);
+Result<wire::SampleResponse> SampleResponder::look_up_flows(const wire::SampleRequest& request,
+                                                            const PeerStatus& manager) {
+  const wire::FlowLookup& lookup = request.flow_lookup();
+  BIFROST_ASSIGN(const SampleBatchView batch, SampleBatchView::create(lookup.samples()));
+  const std::span<const FlowKey> quoted_flows(lookup.quoted_flows().data(),
+                                              lookup.quoted_flows_size());
+  if (!quoted_flows.empty() && quoted_flows.size() != batch.size()) {
+    return make_input_error("flow_lookup has {} quoted_flows for {} samples", quoted_flows.size(),
+                            batch.size());
   }
-  const auto others = std::span(largest).subspan(std::min(largest.size(), kMaxReportCount));
-  const size_t drawn_count = std::min(others.size(), kMaxDrawnServerCount);
-  for (size_t index = 0; index < drawn_count; ++index) {
-    const auto& [key, each] = others[index * others.size() / drawn_count];
-    if (each.count <= 0) continue;
-    // A sampled request's weight represents other servers too.
-    add_report(key).set_drawn_count(
-        std::max(std::min(1.0, each.count), each.count - std::sqrt(each.variance)));
+  std::vector<Sample> samples;
+  samples.reserve(batch.size());
+  for (size_t index = 0; index < batch.size(); ++index)
+    samples.push_back(batch.get_sample(index, manager.to_local_time(request.before_ns())));
+  wire::SampleResponse response;
+  response.set_request_id(request.request_id());
+  for (const Direction direction : kDirections) {
+    *response.add_flow_matches() = encode_flow_matches(
+        direction, match_flows(sampler_.get_recorders(), direction, samples, quoted_flows));
   }
+  return response;
 }
 
 wire::NormalProfile SampleResponder::build_profile(const Prefix& destination, Direction direction,

@@ -1,4 +1,4 @@
-// Answers a manager's sample requests: packets, rates, handshakes, the profile and verified
+// Answers a manager's sample requests: packets, rates, handshakes, flows, the profile and verified
 // sources.
 #pragma once
 
@@ -34,8 +34,8 @@ class SampleResponder {
                                                TimePoint start, TimePoint end, size_t max_count);
   Result<wire::SampleResponse> find_awaited_acks(const wire::SampleRequest& request,
                                                  const PeerStatus& manager);
-  void add_request_reports(const Prefix& clients, Direction direction, const DrawnSamples& drawn,
-                           wire::SampleResponse& response) const;
+  Result<wire::SampleResponse> look_up_flows(const wire::SampleRequest& request,
+                                             const PeerStatus& manager);
   wire::NormalProfile build_profile(const Prefix& destination, Direction direction,
                                     size_t max_count);
   std::optional<VectorRates> find_ceilings(const Prefix& destination, Direction direction) const {

@@ -30,6 +30,7 @@ void SampleRing::add_packets(const PacketBatch& batch, const PacketColumns& colu
     retained.probability = probabilities_[partition];
     retained.max_read_delay_ms = max_read_delay_ms;
     retained.ttl = batch.ttls[index];
+    if (is_icmp_error(input)) retained.quoted_flow = batch.quoted_flows[index];
     if (++sample_counts_[partition] >= kPartitionCapacity || samples_.size() >= kSliceCapacity) {
       thin_slice();
     }

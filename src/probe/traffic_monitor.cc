@@ -74,11 +74,9 @@ void TrafficMonitor::close_slice() {
 
 void TrafficMonitor::add_table_slice(Direction direction, TimePoint now) {
   RateSlice slice{slice_start_, now};
-  RequestSlice requests{slice_start_, now};
   uint64_t packet_count = 0;
   recorders_.visit_recordings(direction, [&](Recording& recording) {
     slice.sample.merge(recording.rate_sampler.take_sample());
-    std::ranges::copy(recording.rate_sampler.take_requests(), std::back_inserter(requests.entries));
     packet_count += std::exchange(recording.new_packet_count, 0);
   });
   const double duration_s = to_seconds(now - slice_start_);
@@ -94,7 +92,6 @@ void TrafficMonitor::add_table_slice(Direction direction, TimePoint now) {
   slice.is_complete = lost_s <= kMaxNegligibleLoss * duration_s &&
                       std::max(start_lag, link.input_lag) <= kMaxInputLag &&
                       now - slice_start_ <= kMaxLiveSliceDuration;
-  link.requests.add_slice(std::move(requests), protected_prefixes_.get());
   link.table.add_slice(std::move(slice), protected_prefixes_.get());
   std::ranges::move(ceilings_.learn_seconds(direction, link.table),
                     std::back_inserter(link.new_seconds));
@@ -211,19 +208,6 @@ Duration TrafficMonitor::get_counted_time(Direction direction, TimePoint start) 
     if (slice.is_complete) total += slice.end - std::max(slice.start, start);
   }
   return total;
-}
-
-SentRequests TrafficMonitor::count_requests(const Prefix& clients, Direction direction,
-                                            TimePoint from, TimePoint to) const {
-  SentRequests requests = links_[direction].requests.count_requests(clients, from, to);
-  RequestSlice open_slice{slice_start_, loop_.now()};
-  recorders_.visit_recordings(direction, [&](const Recording& recording) {
-    std::ranges::copy(recording.rate_sampler.get_requests(),
-                      std::back_inserter(open_slice.entries));
-  });
-  open_slice.remove_service_answers();
-  open_slice.count_requests(clients, from, to, requests);
-  return requests;
 }
 
 wire::RateReport TrafficMonitor::report_rates(const TrafficFilter& filter, Direction direction,

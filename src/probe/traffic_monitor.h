@@ -39,9 +39,6 @@ class TrafficMonitor {
   void watch_filters(std::span<const TrafficFilter> filters, Asn requester);
   wire::RateReport report_rates(const TrafficFilter& filter, Direction direction,
                                 TimePoint reference_time) const;
-  // Returns the requests that `clients` sent in (from, to].
-  SentRequests count_requests(const Prefix& clients, Direction direction, TimePoint from,
-                              TimePoint to) const;
 
   const RateTable& get_rate_table(Direction direction) const { return links_[direction].table; }
   const CeilingKeeper& get_ceilings() const { return ceilings_; }
@@ -63,7 +60,6 @@ class TrafficMonitor {
     Duration input_lag{};  // At the end of the last slice.
     std::vector<RecordedSecond> new_seconds;
     Timer learning_timer;  // Ends a slice together with a learning period.
-    RequestTable requests;
   };
   struct WatchedTraffic {
     TrafficCount open_count;

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "profile/labels.h"
+#include "profile/unused_values.h"
 
 namespace bifrost {
 namespace {
@@ -22,7 +23,8 @@ constexpr size_t kMinPrefixPacketCount = 8;
 // Forged packets from an internal prefix must outweigh its normal ones by this factor.
 constexpr double kMinInternalSurplus = 8;
 
-// In order of preference. FlowSpec lacks the last two.
+// In order of preference. FlowSpec lacks the window and the TTL, and the last three need a back end
+// of protocol revision 2.
 enum class Field : uint8_t {
   kSourcePort,
   kProtocol,
@@ -31,12 +33,19 @@ enum class Field : uint8_t {
   kDestinationPort,
   kFlags,
   kMinLength,
+  kMaxLength,
   kWindow,
   kTtlBand,
+  kSourcePortSet,
+  kDestinationPortSet,
+  kProtocolSet,
 };
 constexpr std::array kFields = {Field::kSourcePort,     Field::kProtocol,        Field::kLength,
                                 Field::kShortSynLength, Field::kDestinationPort, Field::kFlags,
-                                Field::kMinLength,      Field::kWindow,          Field::kTtlBand};
+                                Field::kMinLength,      Field::kMaxLength,       Field::kWindow,
+                                Field::kTtlBand};
+constexpr std::array kSetFields = {Field::kSourcePortSet, Field::kDestinationPortSet,
+                                   Field::kProtocolSet};
 // The victim sees a lower TTL than the entry does, so only the initial value is usable. A forger
 // may start just above a band, so a rule extends it by the hops from an entry to the victim.
 constexpr std::array<FieldRange, 3> kTtlBands = {{{0, 64}, {65, 128}, {129, 255}}};
@@ -46,6 +55,8 @@ constexpr int kMaxEntryHopCount = 31;
 // second length where the entry sees the first.
 constexpr uint16_t kMssOptionSize = 4;
 constexpr FieldRange kShortSynLengths{20, 20 + kMssOptionSize};
+
+constexpr FieldRange kAllLengths{0, UINT16_MAX};
 
 bool is_syn(const DigestInput& input) {
   return (input.get_tcp_flags().value_or(0) & kTcpFlagSyn) != 0;
@@ -63,6 +74,7 @@ FieldRange get_entry_ttls(size_t band_index) {
 struct Condition {
   Field field = Field::kSourcePort;
   uint16_t value = 0;
+  FieldSet values;  // For kSetFields.
 };
 
 bool can_add_field(const TrafficFilter& filter, Field field) {
@@ -72,15 +84,26 @@ bool can_add_field(const TrafficFilter& filter, Field field) {
   const bool is_tcp = vector.protocol == kProtocolTcp || pattern.protocol == kProtocolTcp;
   switch (field) {
     case Field::kSourcePort:
-      return has_ports(filter.vector) && !filter.source_port && !vector.source_port;
+    case Field::kSourcePortSet:
+      return has_ports(filter.vector) && !filter.source_port && !vector.source_port &&
+             pattern.source_ports.empty();
     case Field::kDestinationPort:
-      return has_ports(filter.vector) && !filter.destination_port;
+    case Field::kDestinationPortSet:
+      return has_ports(filter.vector) && !filter.destination_port &&
+             pattern.destination_ports.empty();
     case Field::kProtocol:
-      return !vector.protocol && !pattern.protocol;
+    case Field::kProtocolSet:
+      return !vector.protocol && !pattern.protocol && pattern.excluded_protocols.empty();
     case Field::kLength:
     case Field::kShortSynLength:
-    case Field::kMinLength:
       return !filter.upper_layer_length && !pattern.upper_layer_lengths;
+    case Field::kMinLength:
+      return !filter.upper_layer_length &&
+             pattern.upper_layer_lengths.value_or(kAllLengths).min == 0;
+    case Field::kMaxLength:
+      // A SYN's length depends on its options, which a router may change.
+      return !filter.upper_layer_length && (vector.tcp_flags_value & kTcpFlagSyn) == 0 &&
+             pattern.upper_layer_lengths.value_or(kAllLengths).max == UINT16_MAX;
     case Field::kFlags:
       return is_tcp && !pattern.tcp_flags;
     case Field::kWindow:
@@ -94,10 +117,13 @@ bool can_add_field(const TrafficFilter& filter, Field field) {
 std::optional<uint16_t> get_field(const ObservedPacket& packet, Field field) {
   switch (field) {
     case Field::kSourcePort:
+    case Field::kSourcePortSet:
       return packet.input.get_source_port();
     case Field::kDestinationPort:
+    case Field::kDestinationPortSet:
       return packet.input.get_destination_port();
     case Field::kProtocol:
+    case Field::kProtocolSet:
       return packet.input.get_protocol();
     case Field::kShortSynLength:
       return is_short_syn(packet.input) ? std::optional(kShortSynLengths.min) : std::nullopt;
@@ -108,6 +134,7 @@ std::optional<uint16_t> get_field(const ObservedPacket& packet, Field field) {
       }
       [[fallthrough]];
     case Field::kMinLength:
+    case Field::kMaxLength:
       return packet.input.get_upper_layer_length();
     case Field::kFlags:
       return packet.input.get_tcp_flags();
@@ -122,6 +149,7 @@ std::optional<uint16_t> get_field(const ObservedPacket& packet, Field field) {
 
 TrafficFilter add_condition(TrafficFilter filter, const Condition& condition) {
   const uint16_t value = condition.value;
+  const FieldRange lengths = filter.pattern.upper_layer_lengths.value_or(kAllLengths);
   switch (condition.field) {
     case Field::kSourcePort:
       filter.source_port = value;
@@ -139,7 +167,22 @@ TrafficFilter add_condition(TrafficFilter filter, const Condition& condition) {
       filter.pattern.upper_layer_lengths = kShortSynLengths;
       break;
     case Field::kMinLength:
-      filter.pattern.upper_layer_lengths = {value, UINT16_MAX};
+      filter.pattern.upper_layer_lengths = {value, lengths.max};
+      break;
+    case Field::kMaxLength:
+      filter.pattern.upper_layer_lengths = {lengths.min, value};
+      break;
+    case Field::kSourcePortSet:
+      filter.pattern.source_ports = condition.values;
+      break;
+    case Field::kDestinationPortSet:
+      filter.pattern.destination_ports = condition.values;
+      break;
+    case Field::kProtocolSet:
+      for (uint16_t protocol = 0; protocol <= UINT8_MAX; ++protocol) {
+        if (!contains_value(condition.values, protocol))
+          filter.pattern.excluded_protocols.push_back(protocol);
+      }
       break;
     case Field::kFlags:
       filter.pattern.tcp_flags = value;
@@ -193,6 +236,22 @@ class HeaderSearch {
     return std::log(coverage.traffic / (coverage.traffic + coverage.normal + 1 / normal_count_));
   }
 
+  // Some range evades any few normal packets. This is Chernoff's bound on the chance that one range
+  // keeps so few of them if they are distributed like the traffic.
+  bool excludes_more_than_chance(const Coverage& current, const Coverage& narrowed) const {
+    constexpr double kMinLogOdds = 9;
+    const double traffic_fraction = std::min(narrowed.traffic / current.traffic, 1 - 1e-6);
+    const double normal_fraction = narrowed.normal / current.normal;
+    if (!(normal_fraction < traffic_fraction)) return false;
+    const auto get_term = [](double observed, double expected) {
+      return observed > 0 ? observed * std::log(observed / expected) : 0;
+    };
+    return current.normal * normal_count_ *
+               (get_term(normal_fraction, traffic_fraction) +
+                get_term(1 - normal_fraction, 1 - traffic_fraction)) >=
+           kMinLogOdds;
+  }
+
   // Maximizes FOIL's gain: the traffic that is kept, times the rise in log precision.
   std::optional<Condition> select_condition(const TrafficFilter& filter,
                                             bool needs_new_value) const {
@@ -201,19 +260,53 @@ class HeaderSearch {
     const double min_traffic = is_precise() ? kMinKeptFraction * current.traffic : 0;
     std::optional<Condition> best_condition;
     double best_gain = 0;
+    double min_gain = 0;
+    const auto consider = [&](const Condition& condition, const Coverage& coverage) {
+      if (coverage.traffic <= min_traffic || (needs_new_value && coverage.normal > 0)) return;
+      const double gain =
+          coverage.traffic * (compute_log_precision(coverage) - compute_log_precision(current));
+      if (gain <= min_gain) return;
+      best_condition = condition;
+      best_gain = min_gain = gain;
+    };
     for (const Field field : kFields) {
       if (!can_add_field(filter, field)) continue;
-      double min_gain = best_gain * kMinGainRatio;
+      min_gain = best_gain * kMinGainRatio;
+      const bool is_range = field == Field::kMaxLength ||
+                            (field == Field::kMinLength && filter.pattern.upper_layer_lengths);
       for (const auto& [value, coverage] : measure_values(field)) {
-        if (coverage.traffic <= min_traffic || (needs_new_value && coverage.normal > 0)) continue;
-        const double gain =
-            coverage.traffic * (compute_log_precision(coverage) - compute_log_precision(current));
-        if (gain <= min_gain) continue;
-        best_condition = {field, value};
-        best_gain = min_gain = gain;
+        if (!is_range || excludes_more_than_chance(current, coverage))
+          consider({field, value}, coverage);
       }
     }
+    for (const Field field : kSetFields) {
+      if (!can_add_field(filter, field)) continue;
+      min_gain = best_gain * kMinGainRatio;
+      const auto [values, coverage] = find_value_set(field, filter.destination.address.is_ipv6);
+      if (!values.empty() && excludes_more_than_chance(current, coverage))
+        consider({field, 0, values}, coverage);
+    }
     return best_condition;
+  }
+
+  std::pair<FieldSet, Coverage> find_value_set(Field field, bool is_ipv6) const {
+    ValueUses uses;
+    for (const ObservedPacket* packet : traffic_) {
+      if (const auto value = get_field(*packet, field)) uses[*value].add_traffic(*packet);
+    }
+    for (const ObservedPacket* packet : normal_) {
+      if (const auto value = get_field(*packet, field))
+        uses[*value].add_normal(*packet, normal_scale_.count_packet(*packet) / normal_count_);
+    }
+    const FieldSet values = field == Field::kProtocolSet ? find_unused_protocols(uses, is_ipv6)
+                                                         : find_unused_ports(uses);
+    Coverage coverage;
+    for (const auto& [value, use] : uses) {
+      if (!contains_value(values, value)) continue;
+      coverage.traffic += use.traffic_weight / traffic_weight_;
+      coverage.normal += use.normal_fraction;
+    }
+    return {values, coverage};
   }
 
   std::map<uint16_t, Coverage> measure_values(Field field) const {
@@ -233,12 +326,13 @@ class HeaderSearch {
         values[*value - 1].normal += fraction;
       }
     }
-    if (field != Field::kMinLength) return values;
     Coverage total;
-    for (auto& [length, coverage] : values | std::views::reverse) {
-      total = {total.traffic + coverage.traffic, total.normal + coverage.normal};
-      coverage = total;
-    }
+    const auto accumulate = [&](auto& element) {
+      total = {total.traffic + element.second.traffic, total.normal + element.second.normal};
+      element.second = total;
+    };
+    if (field == Field::kMinLength) std::ranges::for_each(values | std::views::reverse, accumulate);
+    if (field == Field::kMaxLength) std::ranges::for_each(values, accumulate);
     return values;
   }
 
@@ -369,17 +463,8 @@ double NormalScale::count_packets(const PacketPointers& packets) const {
   return count;
 }
 
-double sum_weights(const PacketPointers& packets) {
-  double sum = 0;
-  for (const ObservedPacket* packet : packets) sum += packet->weight_pps;
-  return sum;
-}
-
-PacketPointers select_packets(const PacketPointers& packets, const TrafficFilter& filter) {
-  PacketPointers selected;
-  std::ranges::copy_if(packets, std::back_inserter(selected),
-                       [&](const ObservedPacket* packet) { return packet->fits(filter); });
-  return selected;
+double count_normal_matches(const PacketPointers& normal, const TrafficFilter& signature) {
+  return NormalScale(normal).count_packets(select_packets(normal, signature));
 }
 
 std::optional<TrafficFilter> find_header_signature(const TrafficFilter& base,

@@ -1,16 +1,14 @@
 // Finds what a flood's packets have in common and normal packets lack: a conjunction of header
-// fields or source prefixes. The search only proposes; label_samples() decides whether the
+// fields or source prefixes. The search only proposes; select_signature() decides whether the
 // difference is more than chance. See journal/signatures.md.
 #pragma once
 
 #include <optional>
 #include <span>
 
-#include "profile/observed_packet.h"
+#include "profile/packet_statistics.h"
 
 namespace bifrost {
-
-using PacketPointers = std::vector<const ObservedPacket*>;
 
 // Counts normal packets as a uniform sample of the same size would. A profile keeps as many samples
 // of a rare vector as of a frequent one. A completed handshake, which has no normal rate, counts
@@ -25,6 +23,9 @@ class NormalScale {
  private:
   double mean_weight_pps_ = 0;
 };
+
+// Returns the NormalScale count of the packets of `normal` that `signature` matches.
+double count_normal_matches(const PacketPointers& normal, const TrafficFilter& signature);
 
 // Narrows `base` by header fields, so that it keeps as much of `traffic` as the greedy search can
 // and at most `max_normal_fraction` of `normal`. All packets must fit `base`. Of equally good
@@ -49,8 +50,5 @@ std::optional<TrafficFilter> find_internal_signature(const TrafficFilter& base,
                                                      const PacketPointers& traffic,
                                                      const PacketPointers& normal,
                                                      std::span<const Prefix> prefixes);
-
-double sum_weights(const PacketPointers& packets);
-PacketPointers select_packets(const PacketPointers& packets, const TrafficFilter& filter);
 
 }  // namespace bifrost

@@ -1,35 +1,21 @@
 // The first of the three functions that decide on a limit: the victim sorts its samples into
-// groups, each of which one rule can match. A sample is suspect if its handshake is incomplete or
-// its group is a flood signature, normal if its handshake is complete, and otherwise unknown.
-// docs/evidence.md gives the rules.
+// groups, each of which one rule can match. Proven samples have groups of their own, and
+// signatures and rate tests cover the others. docs/evidence.md gives the rules.
 #pragma once
 
 #include <array>
-#include <map>
 #include <optional>
-#include <set>
 #include <span>
 #include <vector>
 
 #include "common/clock.h"
 #include "profile/observed_packet.h"
-#include "profile/solicited_replies.h"
 
 namespace bifrost {
 
 // Fewer samples say nothing about a group or a signature. P2 needs as many matches.
 inline constexpr size_t kMinGroupSampleCount = 16;
 inline constexpr size_t kMaxGroupCount = 24;
-
-// A packet's source address, source port and destination port.
-using ConnectionKey = std::tuple<IpAddress, std::optional<uint16_t>, std::optional<uint16_t>>;
-
-// The destination's connections of a high rate.
-struct Connections {
-  std::vector<Prefix> hosts;
-  std::set<ConnectionKey> answered_keys;  // Those with replies in their host's latest check.
-};
-using ConnectedHosts = std::map<Vector, Connections>;
 
 // What the destination's probes know about its traffic without a flood.
 struct NormalTraffic {
@@ -44,9 +30,6 @@ struct NormalTraffic {
   bool are_answers_visible = false;
   std::vector<Prefix> verified_sources;  // Networks with completed handshakes, most frequent first.
   std::vector<Prefix> internal_prefixes;  // Of the destination's member.
-  ConnectedHosts connected_hosts;
-  // For samples from another source than the destination's probes, which come without requests.
-  std::vector<SolicitedReplies> solicited_replies;
 };
 
 // A filter that the incident limits now, and therefore hides from the victim.
@@ -77,9 +60,7 @@ struct TrafficGroup {
   bool needs_link_evidence = false;
   // Only a partial profile makes it doubtful, so any rise above the link's earlier peak suffices.
   bool accepts_rise = false;
-  bool is_solicited = false;  // The packets answer the destination's own, so they are no flood.
-  double requested_pps = 0;   // For solicited replies: SolicitedReplies::max_pps.
-  std::set<ConnectionKey> answered_keys;  // For connected hosts: Connections::answered_keys.
+  bool is_proven = false;  // It has the proven samples of `plain_filter`, and is never a flood.
   // With `is_outside_flood`: the part of the destination's rate that rerouting cannot explain, if
   // no signature shows the flood.
   double surplus_pps = 0;
@@ -102,20 +83,17 @@ struct LabelInput {
   const NormalTraffic& normal;
   std::span<const LimitedTraffic> limited;
   EarlierFlood earlier_flood = EarlierFlood::kNone;
-  SentRequests request_rates;
   std::span<const TimePoint> sample_times;        // One per sample, or none.
   double duration_s = 0;                          // Over which the samples' weights are means.
   TimePoint outcome_end_time = TimePoint::max();  // Later SYNs may get their outcomes next round.
 };
 
-// Returns at most kMaxGroupCount groups. A packet belongs to the first one that it fits, if any.
+// Returns at most kMaxGroupCount groups. A packet belongs to the first one that it fits and that is
+// as proven as it, if any. The proven groups come last.
 std::vector<TrafficGroup> label_samples(const LabelInput& input);
 
 std::optional<size_t> find_group(std::span<const TrafficGroup> groups,
                                  const ObservedPacket& packet);
-
-// Returns `filter` without the hosts whose packets `groups` show to be solicited.
-TrafficFilter exclude_solicited_hosts(std::span<const TrafficGroup> groups, TrafficFilter filter);
 
 // False if no link of `samples` is likely to get a flood verdict, so that they need not be traced.
 bool has_suspect_traffic(std::span<const TrafficGroup> groups,

@@ -341,11 +341,7 @@ void LeaseController::send_orders(const DesiredLimits& desired, bool may_create)
       record_own_count(key.link, lease);
       lease.max_offered_pps = std::max(lease.max_offered_pps, limit->get_peak_pps());
       lease.legitimate_loss = limit->legitimate_loss;
-      if (lease.count) {
-        lease.count_time = lease.count->time;
-        lease.min_peak_pps =
-            std::min(lease.min_peak_pps.value_or(lease.max_offered_pps), lease.count->peak_pps);
-      }
+      if (lease.count) lease.count_time = lease.count->time;
     }
     const Action action = select_action(key, lease, limit, find_value(primary_keys, key));
     if (action == Action::kNone) continue;

@@ -47,7 +47,7 @@ struct DesiredLimit {
   double delivered_pps = 0;
   double flood_threshold_pps = 0;  // See LimitDecision.
   FloodPause pause;
-  bool corrects_flood_time = false;  // The signs after `pause` were solicited traffic.
+  bool corrects_flood_time = false;  // The signs after `pause` were proven traffic.
   std::optional<double> legitimate_loss;
   bool is_manual = false;          // An operator has ordered a limit on the link.
   bool hides_flood = false;        // Its count shows a flood that began behind the operator's rule.

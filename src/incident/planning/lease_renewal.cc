@@ -1,11 +1,11 @@
 #include "incident/planning/lease_renewal.h"
 
 #include "incident/planning/fallbacks.h"
+#include "incident/planning/flood_counts.h"
 #include "incident/planning/limit_overlaps.h"
 #include "incident/planning/link_overrides.h"
 #include "incident/planning/observations.h"
 #include "incident/planning/rate_allocation.h"
-#include "incident/planning/solicited_counts.h"
 #include "incident/planning/verdicts.h"
 #include "packet/filter_inclusion.h"
 
@@ -34,11 +34,12 @@ std::optional<Assessment> assess_lease(const PlanInput& input, const Verdicts& v
   const wire::Placement placement = lease.requested.placement();
   // A plain rule also stands in for the signatures that have no rule on the link.
   for (const TrafficGroup& group : groups) {
-    if (key.rule != group.filter && (key.rule != group.plain_filter || group.is_solicited))
-      continue;
+    if (group.is_proven || (key.rule != group.filter && key.rule != group.plain_filter)) continue;
     const double own_fraction =
         has_transit(key.link, placement) ? get_own_fraction(input, key.link, group.filter) : 1;
-    Assessment assessment = assess_group(input, key.link, groups, group, {}, own_fraction, true);
+    Assessment assessment = assess_group(
+        input, key.link, groups, group, {},
+        own_fraction * input.streams.front()->get_unproven_fraction(key.link, group.filter), true);
     assessment.placement = placement;
     if (assessment.decision.filter != key.rule) {
       if (input.leases.find_enforced_lease({key.link, assessment.decision.filter}) != nullptr)
@@ -161,8 +162,7 @@ std::optional<DesiredLimit> keep_limit(const PlanInput& input, const Verdicts& v
     desired = build_limit(input, key, *assessment);
     // A member of release 0.3.0 counts a plain rule's match, but not the signature within it.
     if (assessment->count) {
-      count =
-          remove_solicited_traffic(input, key.link, lease, *assessment->group, *assessment->count);
+      count = bound_flood_count(input, key.link, lease, *assessment->group, *assessment->count);
       threshold_pps =
           std::max({assessment->decision.flood_threshold_pps, bound_client_pps(*assessment, lease),
                     assessment->decision.is_provisional ? lease.requested.rate_pps() : 0});
@@ -198,7 +198,7 @@ std::optional<DesiredLimit> keep_limit(const PlanInput& input, const Verdicts& v
   FloodPause& pause = desired.pause = lease.pause;
   desired.corrects_flood_time =
       count && desired.count &&
-      has_solicited_rise(input, key, pause, *desired.count, *count, threshold_pps);
+      has_proven_rise(input, key, pause, *desired.count, *count, threshold_pps);
   flood_time =
       std::max(flood_time, desired.corrects_flood_time ? pause.flood_time : lease.flood_time);
   if (!count) {

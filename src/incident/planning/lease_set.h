@@ -40,7 +40,6 @@ struct TrackedLease {
   std::vector<OwnCount> own_peaks;
   FloodPause pause;
   double max_offered_pps = 0;  // Of all counts.
-  std::optional<double> min_peak_pps;
   std::optional<double> legitimate_loss;
   uint64_t reported_drop_count = 0;  // At `drop_time`.
 

@@ -48,7 +48,7 @@ TrafficByHost measure_unlimited_traffic(const AggregateObservations& input,
         return packet.fits(element.first.rule) &&
                is_sufficient(element.second, input.settings, round.oldest_time);
       };
-      if (host != nullptr && group && !input.stream.groups[*group].is_solicited &&
+      if (host != nullptr && group && !packet.is_proven() &&
           !may_be_client_syn(packet, input.normal) && std::ranges::none_of(leases, limits_packet)) {
         hosts[*host].add_sample(packet.weight_pps);
       }

@@ -4,6 +4,7 @@
 
 #include "incident/planning/fallbacks.h"
 #include "incident/planning/limit_overlaps.h"
+#include "incident/planning/link_overrides.h"
 #include "incident/planning/observations.h"
 #include "incident/planning/rate_allocation.h"
 #include "incident/planning/rule_selection.h"
@@ -86,7 +87,9 @@ bool is_reentry(const PlanInput& input, const SampleStream& stream, const Confir
     const TrafficGroup& group = stream.found_groups[index];
     if (const auto count = input.counts.find_count(entry.key.link, group.filter, input.now)) {
       own.ceiling_pps = count->ceiling_pps;
-      own.offered_pps = count->offered_pps * own.sample_count / entry.traffic[index].sample_count;
+      own.offered_pps = count->offered_pps *
+                        stream.get_unproven_fraction(entry.key.link, group.filter) *
+                        own.sample_count / entry.traffic[index].sample_count;
     }
     if (decide_limit(own, group, input.figures, {}).is_flood()) return false;
     // Behind a limit, a flood has too few samples for a verdict of its own.
@@ -146,24 +149,19 @@ void assess_entry(const PlanInput& input, const LeaseIndex& lease_index, Verdict
     const GroupEvidence& evidence = entry.groups[index];
     if (entry.traffic[index].sample_count == 0) continue;
     const TrafficGroup& group = stream.found_groups[index];
-    Assessment assessment = assess_group(input, link, stream.found_groups, group,
-                                         build_traffic(input, lease_index, stream, entry, index),
-                                         get_count_fraction(input, stream, entry, index),
-                                         stream.source == SampleSource::kVictim);
+    const double unproven_fraction =
+        group.is_proven ? 0 : stream.get_unproven_fraction(link, group.filter);
+    Assessment assessment =
+        assess_group(input, link, stream.found_groups, group,
+                     build_traffic(input, lease_index, stream, entry, index),
+                     unproven_fraction * get_count_fraction(input, stream, entry, index),
+                     stream.source == SampleSource::kVictim);
     // A limit at the reentry removes the flood from this link's samples, but not its clients.
     if (const LimitDecision detour =
             decide_limit(entry.detour_traffic[index], group, input.figures, {});
         detour.reason == wire::VERDICT_REASON_HANDSHAKES_INCOMPLETE) {
       assessment.decision.verdict = detour.verdict;
       assessment.decision.reason = detour.reason;
-    }
-    const auto is_backscatter = [&](const SampleStream* each) {
-      return each->backscatter.explains_traffic(link, group.filter, evidence.samples,
-                                                entry.traffic[index].delivered_pps);
-    };
-    if (std::ranges::any_of(input.streams, is_backscatter)) {
-      assessment.decision.verdict = wire::VERDICT_LEGITIMATE;
-      assessment.decision.reason = wire::VERDICT_REASON_OUTSIDE_SIGNATURE;
     }
     // Uploads do not show the clients that a rule must spare.
     assessment.decision.is_provisional |=
@@ -187,7 +185,7 @@ void assess_entry(const PlanInput& input, const LeaseIndex& lease_index, Verdict
       verdicts.vectors.insert(group.filter.vector);
       record_boundary_flood(lease_index, verdicts, stream, entry, index);
     }
-    judged.normal_count += traffic.complete_count;
+    judged.normal_count += group.is_proven ? traffic.sample_count : traffic.complete_count;
     judged.suspect_count += group.is_signature ? traffic.sample_count - traffic.complete_count
                                                : traffic.incomplete_count;
     const std::pair rank(
@@ -199,9 +197,11 @@ void assess_entry(const PlanInput& input, const LeaseIndex& lease_index, Verdict
       judged.reason = decision.reason;
       judged.ceiling_pps = traffic.ceiling_pps ? traffic.ceiling_pps : group.ceiling_pps;
     }
-    const bool has_own_rule = decision.filter == group.filter &&
-                              group.filter.pattern.sources.size() <= HeaderPattern::kMaxSourceCount;
-    if (may_limit(input, verdicts, entry, group.filter) && (!group.is_solicited || has_own_rule))
+    // Only an operator limits proven traffic.
+    const bool is_limitable =
+        !group.is_proven ||
+        get_override_mode(input, {link, decision.filter}) != LinkOverride::MODE_AUTOMATIC;
+    if (is_limitable && may_limit(input, verdicts, entry, group.filter))
       add_assessment(input, verdicts, {link, decision.filter}, assessment);
   }
   const bool is_listed = entry.key.kind <= EntryKind::kReentry ||

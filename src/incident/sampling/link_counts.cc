@@ -220,22 +220,6 @@ std::optional<LinkCount> LinkCounts::find_count(const DirectedLink& link,
   return count;
 }
 
-std::optional<LinkCount> LinkCounts::find_narrowed_count(const DirectedLink& link,
-                                                         const TrafficFilter& filter,
-                                                         TimePoint now) const {
-  const std::optional<LinkCount> count = find_count(link, filter, now);
-  if (!count) return std::nullopt;
-  const MemberCounts& member = members_.at(link.asn);
-  if (count->offered_pps > find_probe_count(member, link, filter)->offered_pps) return std::nullopt;
-  for (const TrafficFilter& narrowed : *member.filters | std::views::reverse) {
-    TrafficFilter widened = narrowed;
-    widened.pattern.excluded_sources = filter.pattern.excluded_sources;
-    if (widened == filter && narrowed != filter && includes_filter(filter, narrowed))
-      return find_probe_count(member, link, narrowed);
-  }
-  return std::nullopt;
-}
-
 std::optional<double> LinkCounts::find_ceiling(const DirectedLink& link,
                                                const TrafficFilter& filter) const {
   const auto ceilings = ceilings_pps_.find(link);

@@ -28,10 +28,6 @@ class LinkCounts {
   // Absent if the link's member or probe has not answered recently, or did not count `filter`.
   std::optional<LinkCount> find_count(const DirectedLink& link, const TrafficFilter& filter,
                                       TimePoint now) const;
-  // The count of `filter` without the further sources that the member's latest query excluded from
-  // it. Absent if it excluded none, or if the probe does not see what the rule drops.
-  std::optional<LinkCount> find_narrowed_count(const DirectedLink& link,
-                                               const TrafficFilter& filter, TimePoint now) const;
   // The latest one that the link reported for the destination and vector of `filter`. A ceiling
   // does not change during an incident, so it outlasts a missing count.
   std::optional<double> find_ceiling(const DirectedLink& link, const TrafficFilter& filter) const;

@@ -37,6 +37,10 @@ std::optional<uint8_t> get_ttl(const std::string& ttls, size_t index) {
   return index < ttls.size() ? std::optional(static_cast<uint8_t>(ttls[index])) : std::nullopt;
 }
 
+FlowKey get_quoted_flow(const wire::SampleResponse& response, size_t index) {
+  return std::cmp_less(index, response.quoted_flows_size()) ? response.quoted_flows(int(index)) : 0;
+}
+
 std::vector<size_t> select_indexes(size_t count, size_t max_count) {
   std::vector<size_t> indexes(count);
   std::iota(indexes.begin(), indexes.end(), 0);
@@ -73,6 +77,7 @@ void add_samples(const wire::SampleResponse& response, size_t max_count,
       syn_indexes.push_back(index);
     } else {
       output.add_sample(sample, {weight, get_ttl(response.ttls(), index)});
+      output.details.back().quoted_flow = get_quoted_flow(response, index);
     }
   }
   const double syn_weight = std::max(weight * static_cast<double>(syn_indexes.size()),
@@ -176,6 +181,7 @@ bool is_rate(double value) {
 bool is_valid_profile(const wire::NormalProfile& profile) {
   return SampleBatchView::create(profile.samples()) &&
          decode_index_set(profile.provisional(), profile.samples().ages_ms_size()) &&
+         decode_index_set(profile.proven(), profile.samples().ages_ms_size()) &&
          profile.weights_pps_size() == profile.samples().ages_ms_size() &&
          std::ranges::all_of(profile.weights_pps(), is_rate) &&
          std::ranges::all_of(profile.ceilings_pps(), is_rate);
@@ -191,6 +197,10 @@ void add_profile_packets(const wire::NormalProfile& message, NormalTraffic& norm
   const auto provisional_indexes = *decode_index_set(message.provisional(), batch.size());
   for (const uint32_t index : provisional_indexes) {
     std::span(normal.packets).last(batch.size())[index].is_provisional = true;
+  }
+  const auto proven_indexes = *decode_index_set(message.proven(), batch.size());
+  for (const uint32_t index : proven_indexes) {
+    std::span(normal.packets).last(batch.size())[index].flow = FlowLabel::kProven;
   }
 }
 
@@ -255,16 +265,18 @@ std::optional<double> VictimProfile::estimate_capacity_pps() const {
 }
 
 bool is_valid_response(const wire::SampleResponse& response) {
-  const auto is_valid_report = [&](const wire::RequestReport& report) {
-    return std::isfinite(report.count()) && is_rate(report.variance()) &&
-           is_rate(report.drawn_count()) && (!report.has_server() || from_wire(report.server()));
+  const auto is_valid_report = [](const wire::FlowReport& report) {
+    return std::ranges::all_of(
+        std::array{&report.answer_pps(), &report.peak_answer_pps()}, [](const auto* rates) {
+          return rates->size() >= wire::Vector_ARRAYSIZE && std::ranges::all_of(*rates, is_rate);
+        });
   };
   const wire::HandshakeReport& handshakes = response.handshakes();
   return SampleBatchView::create(response.samples()) &&
          SampleBatchView::create(handshakes.samples()) && is_valid_profile(response.profile()) &&
          decode_index_set(handshakes.completed(), handshakes.samples().ages_ms_size()) &&
          decode_source_networks(response.verified_sources()) &&
-         std::ranges::all_of(response.requests(), is_valid_report) &&
+         std::ranges::all_of(response.flows(), is_valid_report) &&
          std::ranges::all_of(std::array{response.rates().offered_pps(), response.rates().peak_pps(),
                                         response.rates().offered_bps(), handshakes.answered_pps(),
                                         handshakes.peak_answered_pps(), handshakes.completed_pps(),
@@ -303,6 +315,7 @@ void remove_limited_traffic(std::span<const TrafficFilter> rules, wire::SampleRe
   const SampleBatchView batch = *SampleBatchView::create(response.samples());
   std::vector<Sample> samples;
   std::string ttls;
+  std::vector<FlowKey> quoted_flows;
   double total_size = 0;
   double kept_size = 0;
   for (size_t index = 0; index < batch.size(); ++index) {
@@ -312,6 +325,7 @@ void remove_limited_traffic(std::span<const TrafficFilter> rules, wire::SampleRe
       continue;
     kept_size += packet.input.get_packet_size();
     samples.push_back(batch.get_sample(index, {}));
+    quoted_flows.push_back(get_quoted_flow(response, index));
     if (packet.ttl) ttls.push_back(static_cast<char>(*packet.ttl));
   }
   // `batch` is a view of the samples that are replaced below.
@@ -320,6 +334,7 @@ void remove_limited_traffic(std::span<const TrafficFilter> rules, wire::SampleRe
   *response.mutable_samples() =
       encode_sample_batch(samples, {}, batch.get_window_before(), batch.get_window_after());
   response.set_ttls(std::move(ttls));
+  response.mutable_quoted_flows()->Assign(quoted_flows.begin(), quoted_flows.end());
   // A few samples would make the rate jump by a part of the flood.
   const size_t kept_count = samples.size() < kMinGroupSampleCount ? 0 : samples.size();
   wire::RateReport& rates = *response.mutable_rates();
@@ -327,15 +342,6 @@ void remove_limited_traffic(std::span<const TrafficFilter> rules, wire::SampleRe
                         static_cast<double>(batch_size));
   rates.set_offered_bps(kept_count == 0 ? 0 : rates.offered_bps() * kept_size / total_size);
   rates.set_observed_packet_count(kept_count);
-}
-
-void add_reported_requests(const wire::SampleResponse& response, SentRequests& requests) {
-  for (const wire::RequestReport& report : response.requests()) {
-    std::optional<IpAddress> server;
-    if (report.has_server()) server = from_wire(report.server())->address;
-    requests[{report.reply_vector(), server}] +=
-        {report.count(), report.variance(), report.drawn_count()};
-  }
 }
 
 Duration get_max_ack_lag(std::span<const wire::SampleResponse* const> responses) {
@@ -353,6 +359,7 @@ Measurement combine_responses(std::span<const wire::SampleResponse* const> respo
                               const SampleSelection& selection) {
   Measurement measurement;
   measurement.samples.duration = selection.duration;
+  measurement.samples.has_quotes = true;
   const auto get_count = [&](const wire::SampleResponse* response) {
     return std::max(get_packet_count(*response), get_answered_count(*response, selection)) + 1;
   };
@@ -398,7 +405,8 @@ void replace_handshakes(const Measurement& source, Measurement& measurement) {
     detail = {.weight = detail.weight,
               .ttl = detail.ttl,
               .uniform_weight = detail.uniform_weight,
-              .handshake_sampling_ratio = std::min(1.0, detail.weight / handshake_weight)};
+              .handshake_sampling_ratio = std::min(1.0, detail.weight / handshake_weight),
+              .quoted_flow = detail.quoted_flow};
     output_indexes[get_packet_identity(output.samples[index].input)] = index;
   }
   output.widen_errors(source.samples);

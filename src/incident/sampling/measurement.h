@@ -8,9 +8,17 @@
 
 namespace bifrost {
 
+// What the victim's services send in answer to each Vector, whether the requests are forged or not.
+// 0 if no probe sees it.
+struct AnswerRates {
+  std::array<double, wire::Vector_ARRAYSIZE> pps{};
+  std::array<double, wire::Vector_ARRAYSIZE> peak_pps{};  // Of the retention window.
+};
+
 // Reported only with samples.
 struct VictimProfile {
   NormalTraffic normal;
+  AnswerRates answers;
   std::optional<double> peak_answered_pps;
   std::optional<double> completed_pps;
   std::optional<double> usual_completed_pps;
@@ -43,9 +51,6 @@ std::optional<NormalTraffic> decode_held_profile(const wire::HeldProfile& messag
 // Removes what `rules` match from the samples and from the current rate. The
 // answered SYNs stay, because they passed.
 void remove_limited_traffic(std::span<const TrafficFilter> rules, wire::SampleResponse& response);
-
-// Adds the requests that the valid `response` reports to `requests`.
-void add_reported_requests(const wire::SampleResponse& response, SentRequests& requests);
 
 // Returns the time whose ACKs some link's probe may not have read. Handshakes that await them are
 // left to a later measurement. 0 if one link has all traffic, because its probe allows for that.

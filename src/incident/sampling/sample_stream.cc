@@ -87,6 +87,17 @@ double measure_sustained_pps(std::span<const WeightedSamples* const> batches,
   return pps;
 }
 
+void add_label_rates(const LinkLabelWeights& weights, std::span<const TrafficGroup> groups,
+                     ConfirmedEntry& entry) {
+  for (size_t index = 0; index < groups.size() && entry.delivered_pps > 0; ++index) {
+    const auto found = weights.find({entry.key.link, groups[index].filter});
+    if (found == weights.end() || groups[index].is_proven) continue;
+    LinkTraffic& traffic = entry.traffic[index];
+    traffic.proven_pps = found->second.proven;
+    traffic.answered_pps = std::min(traffic.delivered_pps, found->second.answered);
+  }
+}
+
 }  // namespace
 
 bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFilter& filter,
@@ -103,9 +114,7 @@ bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFi
   const double pps_per_packet = get_pps_per_packet(batches);
   std::vector<ObservedPacket> packets;
   std::vector<TimePoint> times;
-  SentRequests request_rates;
   for (const WeightedSamples* batch : batches) {
-    add_requests(batch->requests, pps_per_packet, request_rates);
     for (size_t index = 0; index < batch->samples.size(); ++index) {
       packets.push_back(batch->get_packet(index, pps_per_packet > 0 ? pps_per_packet : 1));
       times.push_back(batch->samples[index].time);
@@ -121,7 +130,6 @@ bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFi
                           .normal = normal,
                           .limited = limited,
                           .earlier_flood = earlier_flood,
-                          .request_rates = std::move(request_rates),
                           .sample_times = times,
                           .duration_s = pps_per_packet > 0 ? 1 / pps_per_packet : 0,
                           .outcome_end_time = outcome_end_time});
@@ -129,7 +137,7 @@ bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFi
   if ((normal.is_partial || !normal.ceilings_pps) && earlier_flood == EarlierFlood::kNone &&
       !has_signature(groups)) {
     for (TrafficGroup& group : groups) {
-      if (group.is_outside_flood && !group.is_solicited && !follows_clients(group))
+      if (group.is_outside_flood && !group.is_proven && !follows_clients(group))
         group.surplus_pps = INFINITY;
     }
   }
@@ -140,8 +148,8 @@ bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFi
   });
   for (size_t index = 0; index < groups.size(); ++index) {
     TrafficGroup& group = groups[index];
-    if (!group.is_outside_flood || group.is_solicited || !group.ceiling_pps ||
-        pps_per_packet == 0 || (has_syns && follows_clients(group))) {
+    if (!group.is_outside_flood || group.is_proven || !group.ceiling_pps || pps_per_packet == 0 ||
+        (has_syns && follows_clients(group))) {
       continue;
     }
     group.is_outside_flood =
@@ -164,7 +172,7 @@ bool SampleStream::adopt_surplus(const WeightedSamples& samples, const SampleStr
   for (size_t index = 0; index < groups.size(); ++index) {
     TrafficGroup& group = groups[index];
     const auto own = std::ranges::find(victim.found_groups, group.filter, &TrafficGroup::filter);
-    if (group.is_solicited || own == victim.found_groups.end()) continue;
+    if (group.is_proven || own == victim.found_groups.end()) continue;
     const double current_pps = victim.found.totals[own - victim.found_groups.begin()].delivered_pps;
     if (rates_pps[index] <= kMaxSteadyRateRatio * current_pps + kCeilingMarginPps) continue;
     has_surplus = true;
@@ -175,7 +183,7 @@ bool SampleStream::adopt_surplus(const WeightedSamples& samples, const SampleStr
 
 void SampleStream::adopt_rate_tests(const SampleStream& victim, bool is_complete) {
   for (TrafficGroup& group : groups) {
-    if (group.is_signature || group.is_solicited) continue;
+    if (group.is_signature || group.is_proven) continue;
     const auto own = std::ranges::find(victim.groups, group.filter, &TrafficGroup::filter);
     if (own != victim.groups.end()) {
       // Without ceilings, the victim knows only whether labels show a flood.
@@ -236,12 +244,19 @@ bool SampleStream::shows_outage(const DirectedLink& link, const GroupEvidence& e
          evidence.newest_incomplete_time < completion->second + kMaxOutageDuration;
 }
 
+double SampleStream::get_unproven_fraction(const DirectedLink& link,
+                                           const TrafficFilter& filter) const {
+  const auto weights = label_weights.find({link, filter});
+  return weights == label_weights.end() ? 1 : weights->second.get_unproven_fraction();
+}
+
 void SampleStream::update_entries() {
   found_groups = groups;
   detour_exits = find_detour_exits(window);
   found = find_entries(window, found_groups);
   for (const auto& [link, time] : found.completion_times) completion_times[link] = time;
-  if (!groups.empty()) backscatter.add_window(window, groups.front().filter.destination);
+  label_weights = measure_label_weights(window, found_groups);
+  for (ConfirmedEntry& entry : found.entries) add_label_rates(label_weights, found_groups, entry);
   check_missing_outcomes();
   if (std::ranges::none_of(found.totals, &LinkTraffic::get_handshake_count)) return;
   // A route hides answers for long. A burst at an overloaded victim only resembles that.

@@ -3,8 +3,8 @@
 #pragma once
 
 #include "evidence/entries.h"
-#include "incident/sampling/backscatter.h"
 #include "incident/sampling/detour_exits.h"
+#include "incident/sampling/label_weights.h"
 #include "incident/sampling/round_schedule.h"
 
 namespace bifrost {
@@ -29,7 +29,7 @@ struct SampleStream {
   std::vector<TrafficGroup> found_groups;
   DetourExits detour_exits;                        // Of `window`.
   std::map<DirectedLink, TimePoint> answer_times;  // When an entry last had many handshakes.
-  BackscatterBounds backscatter;
+  LinkLabelWeights label_weights;                  // Of `window` and `found_groups`.
   // The newest sample of each entry whose latest handshakes all completed.
   std::map<DirectedLink, TimePoint> client_times;
   // The latest values of FoundEntries::completion_times, which outlast the window.
@@ -57,6 +57,8 @@ struct SampleStream {
   // handshakes of `victim` on the same link, if those show that its packets may be clients'.
   void adopt_handshakes(const SampleStream& victim);
   void update_entries();
+  // Returns the part of the count of a group's `filter` on `link` that is not proven.
+  double get_unproven_fraction(const DirectedLink& link, const TrafficFilter& filter) const;
   // True if the clients of `link` connected until shortly before the failures of `evidence`, and
   // then all failed and retransmitted, as when their SYN-ACKs are held or lost.
   bool shows_outage(const DirectedLink& link, const GroupEvidence& evidence,

@@ -242,6 +242,8 @@ void VictimMonitor::send_requests(const std::vector<SamplingPoint>& points,
         result && point.second == wire::DIRECTION_IN && rules != request_.inbound_rules.end()) {
       remove_limited_traffic(rules->second, *result);
     }
+    if (result && result->has_handshakes())
+      flow_reports_[point.first].assign(result->flows().begin(), result->flows().end());
     survey->add_response(point, std::move(result));
     if (survey->responses.size() + survey->failure_count == survey->point_count) survey->finish();
   };
@@ -294,14 +296,8 @@ void VictimMonitor::combine_surveys(const Survey& survey, const Survey& answerin
       std::ranges::any_of(answering_points, [&](const SamplingPoint& point) {
         return request_.limited_outbound_links.contains(point.first);
       });
-  SentRequests requests;
-  for (const auto& [point, response] : survey.responses) {
-    const bool is_active = has_traffic(response);
-    // Requests that enter on a link other than the victim's are forged.
-    if (point.second == wire::DIRECTION_IN ? is_active || !victim_links_.contains(point.first)
-                                           : is_active)
-      add_reported_requests(response, requests);
-  }
+  if (request_.max_sample_count > 0)
+    flow_labeller_.set_reports(std::exchange(flow_reports_, {}), victim_links_);
   const TimePoint now = loop_.now();
   const bool is_first = sampled_through_ == TimePoint::min();
   const bool has_two_surveys = &answering != &survey;
@@ -318,11 +314,11 @@ void VictimMonitor::combine_surveys(const Survey& survey, const Survey& answerin
                  (is_poll && is_complete_ && survey.failure_count == 0 && !active_points_.empty());
   measurement.is_complete = is_complete_;
   if (measurement.profile) {
+    measurement.profile->answers = flow_labeller_.sum_answer_rates();
     measurement.profile->normal.has_all_probes =
         failure_time_ == TimePoint::min() && survey.responses.size() >= survey.point_count;
   }
   WeightedSamples& samples = measurement.samples;
-  samples.requests = std::move(requests);
   samples.is_partial = survey.failure_count > 0;
   if (!active_points_.empty() && active_points_[0].second == wire::DIRECTION_IN) {
     samples.widen_errors({.error_after = kMaxForwardingDelay});
@@ -368,7 +364,7 @@ void VictimMonitor::join_handshakes(const std::vector<SamplingPoint>& points,
     awaited.add_ack_numbers(*detail.ack_number);
   }
   if (points.size() < 2 || syns.empty()) {
-    return std::exchange(on_done_, nullptr)(std::move(measurement));
+    return label_flows(std::move(measurement));
   }
   *awaited.mutable_syns() = encode_sample_batch(syns, end_time_, 0s, 0s);
   wire::SampleRequest request = build_request(0);
@@ -385,6 +381,16 @@ void VictimMonitor::join_handshakes(const std::vector<SamplingPoint>& points,
             measurement.samples.details[indexes[index]].handshake = Handshake::kComplete;
           }
         }
+        label_flows(std::move(measurement));
+      });
+}
+
+void VictimMonitor::label_flows(Measurement measurement) {
+  WeightedSamples unlabelled = std::exchange(measurement.samples, {});
+  flow_labeller_.label_samples(
+      std::move(unlabelled), request_.filter.destination,
+      [this, measurement = std::move(measurement)](WeightedSamples samples) mutable {
+        measurement.samples = std::move(samples);
         std::exchange(on_done_, nullptr)(std::move(measurement));
       });
 }

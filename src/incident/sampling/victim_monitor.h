@@ -11,6 +11,7 @@
 
 #include "common/callback_guard.h"
 #include "common/event_loop.h"
+#include "incident/sampling/flow_labeller.h"
 #include "incident/sampling/history_queue.h"
 #include "incident/sampling/measurement.h"
 #include "trace/probe_client.h"
@@ -43,6 +44,8 @@ class VictimMonitor {
   // Makes the next measurement sample the longest interval, whatever earlier ones have sampled.
   void restart_sampling() { sampled_through_ = handshakes_through_ = TimePoint::min(); }
   bool is_measuring() const { return on_done_ != nullptr; }
+  // For samples from other sources.
+  FlowLabeller& get_flow_labeller() { return flow_labeller_; }
 
  private:
   using SamplingPoint = std::pair<LinkId, Direction>;
@@ -65,6 +68,7 @@ class VictimMonitor {
   // `answering` supplies the handshakes, and may be `survey`.
   void combine_surveys(const Survey& survey, const Survey& answering);
   void join_handshakes(const std::vector<SamplingPoint>& points, Measurement measurement);
+  void label_flows(Measurement measurement);
 
   EventLoop& loop_;
   ProbeClient& probes_;
@@ -84,7 +88,9 @@ class VictimMonitor {
   double checked_outbound_pps_ = 0;
   TimePoint next_inbound_check_time_ = TimePoint::min();
   std::vector<SamplingPoint> active_points_;
-  std::set<LinkId> victim_links_;  // The edge links on which the victim's traffic leaves.
+  std::set<LinkId> victim_links_;       // The edge links on which the victim's traffic leaves.
+  FlowLabeller::Reports flow_reports_;  // Of the current measurement.
+  FlowLabeller flow_labeller_{probes_};
   CallbackGuard guard_;
 };
 

@@ -76,10 +76,9 @@ class UdpCrowdTest : public ConcurrentTrafficTest {
   }
 };
 
-TEST_F(UdpCrowdTest, KnownIssueUdpCrowdBesideSynsWithOptionsIsLimited) {
+TEST_F(UdpCrowdTest, CrowdBesideSynsWithOptionsIsNotLimited) {
   run_crowd_beside_flood(1460);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{"c-edge"}),
-                          R"(Which is: { "c-edge", "d-edge" })");
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
 TEST_F(UdpCrowdTest, CrowdBesideSynsWithoutOptionsIsNotLimited) {
@@ -99,6 +98,7 @@ class AckFloodTest : public ConcurrentTrafficTest {
     transfer.spec.source_prefixes = {*parse_prefix(kHost)};
     Flow& acknowledgments = add_flow({path.rbegin(), path.rend()}, pps / 2, kHost);
     acknowledgments.spec.vector = wire::VECTOR_TCP_ACK;
+    acknowledgments.tcp_sequence = 1;
     acknowledgments.spec.source_prefixes = {make_alert().filter.destination};
     acknowledgments.spec.source_port = transfer.spec.destination_port = 9000;
     acknowledgments.spec.destination_port = transfer.spec.source_port = 50000;

@@ -14,6 +14,23 @@ IncidentTraffic::Path replace_last_link(IncidentTraffic::Path path, const std::s
   return path;
 }
 
+constexpr size_t kMaxRecentPacketCount = 10'000;
+
+// An ICMP error carries the key of its quoted flow as its payload.
+void address_reply(PacketSpec request, PacketSpec& reply) {
+  // The host whose address a SYN forged replies to the SYN-ACK.
+  if (request.destination == reply.destination) request = lab::build_syn_ack(request, 0);
+  reply.source = request.destination;
+  reply.destination = request.source;
+  reply.source_port = request.destination_port;
+  reply.destination_port = request.source_port;
+  reply.tcp_acknowledgment = request.tcp_sequence + 1;
+  constexpr uint64_t kDnsIdentifierMask = 0xffffULL << 48;
+  reply.payload_prefix ^= (reply.payload_prefix ^ request.payload_prefix) & kDnsIdentifierMask;
+  if (reply.icmp_type_and_code)
+    reply.payload_prefix = get_flow_key(build_digest_input(request), FlowDirection::kSent);
+}
+
 }  // namespace
 
 void IncidentTraffic::Mirror::add_packet(Direction direction, const DigestInput& input,
@@ -21,6 +38,8 @@ void IncidentTraffic::Mirror::add_packet(Direction direction, const DigestInput&
   if (sink == nullptr) return;
   PacketBatch& batch = batches[direction];
   batch.inputs[batch.packet_count] = input;
+  batch.quoted_flows[batch.packet_count] =
+      load_big_u64(&input.bytes[DigestInput::kUpperLayerOffset + 8]);
   batch.ttls[batch.packet_count++] = ttl;
   if (batch.get_free_count() == 0) flush_batch(direction);
 }
@@ -138,6 +157,13 @@ void IncidentTraffic::generate_packets(Sender& sender,
   // Each tick plays the only second of `flow.spec`, whose rate is therefore the tick's count.
   const double mean_count = flow.pps * to_seconds(kTickInterval);
   flow.spec.pps = mean_count > 0 ? std::poisson_distribution(mean_count)(random) : 0;
+  if (flow.requests != nullptr) {
+    flow.requests->has_replies = true;
+    const size_t recent_count = flow.requests->recent_packets.size();
+    const size_t new_count = flow.requests->delivered_count -
+                             std::exchange(flow.replied_count, flow.requests->delivered_count);
+    if (flow.pps == 0 || recent_count == 0) flow.spec.pps = std::min(new_count, recent_count);
+  }
   std::vector<lab::Packet> generated;
   sender.source->generate_packets(0, 1, loop_.now(), generated);
   for (lab::Packet& packet : generated) {
@@ -150,6 +176,12 @@ void IncidentTraffic::generate_packets(Sender& sender,
       packet.spec.tcp_sequence = *flow.tcp_sequence;
       packet.spec.tcp_acknowledgment = 1;
       *flow.tcp_sequence += packet.spec.payload_size;
+    }
+    packet.spec.icmp_type_and_code = flow.icmp_type_and_code;
+    if (flow.requests != nullptr) {
+      const std::deque<PacketSpec>& recent = flow.requests->recent_packets;
+      const size_t age = flow.pps == 0 ? &packet - generated.data() : random() % recent.size();
+      address_reply(recent[recent.size() - 1 - age], packet.spec);
     }
     packets.emplace_back(&sender, packet);
   }
@@ -174,6 +206,8 @@ void IncidentTraffic::forward_packet(Sender& sender, lab::Packet packet) {
   if (!is_flow_packet) return;
   ++(is_delivered ? flow.delivered_count : flow.dropped_count);
   if (!is_delivered) return;
+  if (flow.has_replies) flow.recent_packets.push_back(spec);
+  if (flow.recent_packets.size() > kMaxRecentPacketCount) flow.recent_packets.pop_front();
   if (capture) capture->samples.push_back({input, loop_.now()});
 
   if (!flow.is_answered || !matches_vector(input, wire::VECTOR_TCP_SYN) ||

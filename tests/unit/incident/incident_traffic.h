@@ -2,6 +2,7 @@
 // rates that a test may change at any time. Flows are Poisson processes.
 #pragma once
 
+#include <deque>
 #include <list>
 #include <random>
 
@@ -35,6 +36,7 @@ class IncidentTraffic {
     uint64_t packet_seed = 0;
     bool has_ip_options = false;             // Routers count them in the length, and probes do not.
     std::optional<uint64_t> payload_prefix;  // The first 8 bytes after a UDP header.
+    std::optional<uint16_t> icmp_type_and_code;
     // If set, the packets are one TCP stream, and this is its next sequence number.
     std::optional<uint32_t> tcp_sequence;
     std::string ack_link;  // If not empty, replaces the last link of `path` for clients' ACKs.
@@ -42,6 +44,12 @@ class IncidentTraffic {
     bool is_answered = true;
     bool has_random_protocols = false;  // From 64 to 127.
     Duration answer_delay{};            // Of the SYN-ACKs, after they have left the alliance.
+    // If set, each packet replies to a delivered packet of that flow: one to each of them, or at a
+    // `pps` above 0 to random recent ones.
+    Flow* requests = nullptr;
+    std::deque<PacketSpec> recent_packets;  // Delivered ones, if `has_replies`.
+    bool has_replies = false;
+    size_t replied_count = 0;  // Of the packets of `requests`.
     size_t delivered_count = 0;
     size_t dropped_count = 0;
     lab::ConnectionCounts connections;

@@ -197,12 +197,12 @@ TEST_F(InnocentTrafficTest, ResetsOfHostsWhoseAddressesAFloodForges) {
   traffic_.are_answers_visible = true;
   add_clients(kFromD, 50);
   start_alliance();
-  add_flow(kFromB, 2000);
-  Flow& resets = add_flow(kFromD, 2000);
+  Flow& flood = add_flow(kFromB, 2000);
+  Flow& resets = add_flow(kFromD, 0);
+  resets.requests = &flood;
   resets.spec.vector = wire::VECTOR_TCP_RST;
   resets.spec.headers.tcp_window = 0;
   open_incident_for(wire::VECTOR_ANY);
-  resets.pps = 10;  // Only the SYNs that pass the limit are answered.
   run_for(1s);
   expect_only_flooded("b-edge", 15s);
 }

@@ -35,10 +35,17 @@ class OwnRequestTest : public IncidentTest {
     return replies;
   }
 
-  Flow& add_exchange(const ReplyCase& each, double pps) {
+  // Makes `replies` answer each packet of `requests`.
+  static void answer_requests(Flow& requests, Flow& replies) {
+    replies.requests = &requests;
+    replies.pps = 0;
+  }
+
+  void add_exchange(const ReplyCase& each, double pps) {
     const bool is_dns = each.reply_vector == wire::VECTOR_DNS_RESPONSE;
-    add_requests(is_dns ? wire::VECTOR_UDP : wire::VECTOR_TCP_SYN, pps, each.server_count);
-    return add_replies(each.reply_vector, pps, each.server_count);
+    Flow& requests =
+        add_requests(is_dns ? wire::VECTOR_UDP : wire::VECTOR_TCP_SYN, pps, each.server_count);
+    answer_requests(requests, add_replies(each.reply_vector, pps));
   }
 
   // Flows do not react to loss, so the default `pps` is that of a transfer under a rule.
@@ -122,8 +129,9 @@ TEST_P(AnsweredFloodTest, AnswersToPort53AreNoQueries) {
   add_flow(kFromB, 20).spec.vector = wire::VECTOR_ICMP;
   start_alliance();
   run_for(5s);
-  add_requests(wire::VECTOR_UDP, 2000, source_count).spec.source_port = port;
-  add_replies(wire::VECTOR_DNS_RESPONSE, 2000, source_count).spec.destination_port = port;
+  Flow& flood = add_replies(wire::VECTOR_DNS_RESPONSE, 2000, source_count);
+  flood.spec.destination_port = port;
+  answer_requests(flood, add_requests(wire::VECTOR_UDP, 2000));
   open_incident_for(wire::VECTOR_ANY);
   run_for(1s);
   expect_limits_throughout({"d-edge"}, 10s);
@@ -281,8 +289,9 @@ TEST_F(OwnRequestTest, TransferThatIgnoresLossDoesNotKeepRuleOfEndedFlood) {
 TEST_F(OwnRequestTest, StubResolverWithOneSocketIsNotLimited) {
   play_flood(kFromB, wire::VECTOR_UDP, wire::VECTOR_ANY);
   run_for(75s);
-  add_requests(wire::VECTOR_UDP, 250).spec.source_port = 50000;
-  add_replies(wire::VECTOR_DNS_RESPONSE, 250).spec.destination_port = 50000;
+  Flow& queries = add_requests(wire::VECTOR_UDP, 250);
+  queries.spec.source_port = 50000;
+  answer_requests(queries, add_replies(wire::VECTOR_DNS_RESPONSE, 250));
   expect_limits_throughout({}, 20s);
 }
 
@@ -296,7 +305,7 @@ TEST_P(ResolverSocketTest, RepliesToQueriesWithDnsHeaderAreNotLimited) {
   queries.spec.source_port = port;
   queries.spec.headers.payload_size = 40;
   queries.payload_prefix = 0x1234'0100'0001'0000;
-  add_replies(wire::VECTOR_DNS_RESPONSE, 400, server_count).spec.destination_port = port;
+  answer_requests(queries, add_replies(wire::VECTOR_DNS_RESPONSE, 400));
   expect_limits_throughout({"b-edge"}, 20s);
 }
 
@@ -324,8 +333,8 @@ TEST_P(ForgedRequestTest, RequestsInTransitDoNotExcuseTheirReflection) {
   add_flow(kFromB, 20).spec.vector = wire::VECTOR_ICMP;
   start_alliance();
   run_for(5s);
-  add_requests(wire::VECTOR_UDP, 2000, 1, {"a-edge", "a-d", "d-edge"});
-  add_replies(wire::VECTOR_DNS_RESPONSE, 2000);
+  Flow& requests = add_requests(wire::VECTOR_UDP, 2000, 1, {"a-edge", "a-d", "d-edge"});
+  answer_requests(requests, add_replies(wire::VECTOR_DNS_RESPONSE, 2000));
   open_incident_for(wire::VECTOR_ANY);
   run_for(1s);
   expect_limits_throughout({"d-edge"}, 10s);
@@ -458,6 +467,63 @@ TEST_F(OwnRequestTest, TransferDoesNotKeepRuleOfEndedFlood) {
   expect_limits_throughout({}, 5s);
 }
 
+TEST_F(OwnRequestTest, DownloadsOfAnyNumberAreNoFlood) {
+  add_flow(kFromB, 20).spec.vector = wire::VECTOR_ICMP;
+  start_alliance();
+  for (int index = 0; index < 200; ++index) {
+    const std::string server = "203.0.113." + std::to_string(index);
+    Flow& transfer = add_replies(wire::VECTOR_UDP, 30);
+    transfer.spec.source_prefixes = {*parse_prefix(server)};
+    Flow& acknowledgments = add_requests(wire::VECTOR_UDP, 10);
+    acknowledgments.spec.destination = *parse_prefix(server);
+    acknowledgments.spec.destination_port = transfer.spec.source_port = 443;
+    acknowledgments.spec.source_port = transfer.spec.destination_port = 50000 + index;
+  }
+  open_incident_for(wire::VECTOR_ANY);
+  expect_limits_throughout({}, 5s);
+}
+
+// The victim sends only on a second link. The parameter says whether it has TCP connections there.
+class AsymmetricRouteTest : public OwnRequestTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(AsymmetricRouteTest, OtherCustomerLinkProvesRepliesOnlyIfItCarriesConnections) {
+  has_second_victim_link_ = true;
+  const Path egress = {"a-victim2", "a-d", "d-edge"};
+  Flow& download = add_replies(wire::VECTOR_TCP_ACK, 200);
+  Flow& acknowledgments = add_requests(wire::VECTOR_TCP_ACK, GetParam() ? 100 : 0, 1, egress);
+  download.tcp_sequence = acknowledgments.tcp_sequence = 1;
+  download.spec.source_port = 443;
+  acknowledgments.spec.source_port = download.spec.destination_port = 50000;
+  start_alliance();
+  answer_requests(add_requests(wire::VECTOR_UDP, 1000, 256, egress),
+                  add_replies(wire::VECTOR_DNS_RESPONSE, 1000));
+  open_incident_for(wire::VECTOR_ANY);
+  run_for(1s);
+  expect_limits_throughout(GetParam() ? Names{} : Names{"d-edge"}, 10s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Egress, AsymmetricRouteTest, testing::Bool());
+
+// The parameter says whether the errors quote the victim's SYN-ACKs.
+class UnreachableErrorTest : public OwnRequestTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(UnreachableErrorTest, ErrorsBesideASynFloodAreAFloodUnlessTheyQuoteTheVictim) {
+  traffic_.are_answers_visible = true;
+  add_clients(kFromB, 50);
+  start_alliance();
+  add_flow(kFromC, 3000);
+  Flow& errors = add_flow(kFromD, 200);
+  errors.spec.vector = wire::VECTOR_ICMP;
+  errors.icmp_type_and_code = 0x030d;
+  Flow& syn_acks = add_requests(wire::VECTOR_TCP_SYN_ACK, 200, 4096);
+  if (GetParam()) answer_requests(syn_acks, errors);
+  open_incident_for(wire::VECTOR_ANY);
+  run_for(1s);
+  expect_limits_throughout(GetParam() ? Names{"c-edge"} : Names{"c-edge", "d-edge"}, 15s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Quotes, UnreachableErrorTest, testing::Bool());
+
 // A SYN flood forges sources within the alerted prefix, which therefore receives the SYN-ACKs too.
 class BackscatterTest : public OwnRequestTest {
  protected:
@@ -466,9 +532,9 @@ class BackscatterTest : public OwnRequestTest {
   Flow& start_syn_flood(double pps) {
     add_clients(kFromB, 50);
     start_alliance();
-    Flow& flood = add_flow(kFromC, pps);
-    flood.spec.source_prefixes = {*parse_prefix("198.18.0.128/25")};
-    return flood;
+    syn_flood_ = &add_flow(kFromC, pps);
+    syn_flood_->spec.source_prefixes = {*parse_prefix("198.18.0.128/25")};
+    return *syn_flood_;
   }
 
   Flow& add_syn_acks(const Path& path, double pps) {
@@ -479,15 +545,25 @@ class BackscatterTest : public OwnRequestTest {
     return flow;
   }
 
+  // The victim's SYN-ACKs to the flood, with their retransmissions.
+  Flow& add_backscatter(const Path& path, double pps) {
+    Flow& flow = add_syn_acks(path, pps);
+    flow.host_count = 1;
+    flow.requests = syn_flood_;
+    return flow;
+  }
+
   void open_prefix_incident() {
     open_incident({.filter = {*parse_prefix("198.18.0.0/24")}});
     run_for(5s);
   }
+
+  Flow* syn_flood_ = nullptr;
 };
 
 TEST_F(BackscatterTest, RepliesThatTheMemberDiscardsAreNoFlood) {
   start_syn_flood(1500);
-  add_syn_acks({"a-victim"}, 1500);
+  add_backscatter({"a-victim"}, 1500);
   open_prefix_incident();
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
@@ -495,7 +571,7 @@ TEST_F(BackscatterTest, RepliesThatTheMemberDiscardsAreNoFlood) {
 
 TEST_F(BackscatterTest, RetransmittedRepliesToAnotherCustomerAreNoFlood) {
   Flow& flood = start_syn_flood(1500);
-  Flow& replies = add_syn_acks({"a-victim", "a-victim2"}, 1500);
+  Flow& replies = add_backscatter({"a-victim", "a-victim2"}, 1500);
   open_prefix_incident();
   flood.pps = 0;
   replies.pps = 500;
@@ -505,7 +581,7 @@ TEST_F(BackscatterTest, RetransmittedRepliesToAnotherCustomerAreNoFlood) {
 
 TEST_F(BackscatterTest, FloodThatCopiesTheRepliesOnAnotherLinkIsLimited) {
   start_syn_flood(1500);
-  add_syn_acks({"a-victim", "a-victim2"}, 1500);
+  add_backscatter({"a-victim", "a-victim2"}, 1500);
   add_syn_acks({"d-edge", "a-d", "a-victim2"}, 1500);
   open_prefix_incident();
   EXPECT_EQ(get_limited_links(), (Names{"c-edge", "d-edge"}));
@@ -513,14 +589,14 @@ TEST_F(BackscatterTest, FloodThatCopiesTheRepliesOnAnotherLinkIsLimited) {
 
 TEST_F(BackscatterTest, MoreRepliesThanTheRequestsExplainAreLimited) {
   start_syn_flood(200);
-  add_syn_acks({"a-victim", "a-victim2"}, 4000);
+  add_backscatter({"a-victim", "a-victim2"}, 4000);
   open_prefix_incident();
   EXPECT_TRUE(get_limited_links().contains("a-victim"));
 }
 
 TEST_F(BackscatterTest, RepliesOnASecondLinkAreNoFlood) {
   start_syn_flood(1500);
-  add_syn_acks({"a-victim2"}, 1500);
+  add_backscatter({"a-victim2"}, 1500);
   open_prefix_incident();
   expect_limits_throughout({"c-edge"}, 20s);
 }

@@ -50,6 +50,12 @@ TEST_P(PacketColumnsTest, SelectionsEqualPerPacketTestsAtEveryBatchSize) {
                 const uint64_t subnet = batch_.inputs[index].get_destination_subnet_key();
                 return filter.high_bytes.contains(subnet >> 8) && filter.low_bytes.contains(subnet);
               }));
+    EXPECT_EQ(columns.select_sources(filter), select_expected([&](size_t index) {
+                const IpAddress source = batch_.inputs[index].get_source();
+                const uint8_t* subnet_end = &source.bytes[source.is_ipv6 ? 4 : 1];
+                return filter.high_bytes.contains(subnet_end[0]) &&
+                       filter.low_bytes.contains(subnet_end[1]);
+              }));
 
     const uint8_t flags = random_() & kHandshakeFlags;
     EXPECT_EQ(columns.select_handshake_flags(flags), select_expected([&](size_t index) {

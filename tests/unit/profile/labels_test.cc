@@ -56,6 +56,10 @@ class LabelsTest : public testing::Test {
     add_packets(samples_, vector, pps, pps / 4, edit_flood, handshake);
   }
 
+  static void prove_last_packets(std::span<ObservedPacket> packets, size_t count) {
+    for (ObservedPacket& packet : packets.last(count)) packet.flow = FlowLabel::kProven;
+  }
+
   std::vector<TrafficGroup> get_groups() const {
     return label_samples(
         {.filter = filter_, .samples = samples_, .normal = normal_, .limited = limited_});
@@ -221,20 +225,6 @@ TEST_F(LabelsTest, KnownIssueLengthOfASynWithOtherOptionsIncludesAnInsertedMssOp
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(signature.matches(input)), "signature.matches");
 }
 
-TEST_F(LabelsTest, PortErrorsAreSolicitedUpToTheRateOfForgedRequests) {
-  filter_.vector = wire::VECTOR_ANY;
-  for (const auto& [type_and_code, pps] : {std::pair(0x0303, 900), {0x0303, 3000}, {0x0800, 900}}) {
-    reset_traffic();
-    add_clients(wire::VECTOR_TCP_SYN, 100);
-    add_flood(wire::VECTOR_UDP, 1000);
-    add_flood(wire::VECTOR_ICMP, pps,
-              [value = type_and_code](PacketSpec& spec) { spec.icmp_type_and_code = value; });
-    const std::vector<TrafficGroup> groups = get_groups();
-    EXPECT_EQ(groups[find_group(groups, samples_.back()).value()].is_solicited,
-              type_and_code == 0x0303 && pps == 900);
-  }
-}
-
 TEST_F(LabelsTest, ProvisionalPacketsDoNotHideAFloodThatHasRisen) {
   const auto set_window = [](PacketSpec& spec) { spec.tcp_window = 512; };
   add_packets(normal_.packets, wire::VECTOR_TCP_SYN, 100, 256, set_window);
@@ -288,7 +278,7 @@ TEST_F(LabelsTest, SingleSourceBehindAPlainLimitHasASignature) {
   EXPECT_EQ(get_groups().at(0).filter.source_port, 19);
 }
 
-TEST_F(LabelsTest, DownloadFromConnectedHostIsNoFloodAndHidesNone) {
+TEST_F(LabelsTest, ProvenDownloadIsNoFloodAndHidesNone) {
   filter_.vector = wire::VECTOR_ANY;
   add_clients(wire::VECTOR_TCP_ACK, 100);
   add_flood(wire::VECTOR_TCP_ACK, 4000, [](PacketSpec& spec) {
@@ -296,7 +286,7 @@ TEST_F(LabelsTest, DownloadFromConnectedHostIsNoFloodAndHidesNone) {
     spec.source_port = 443;
   });
   EXPECT_THAT(describe_groups(), ElementsAre("tcp_ack, source port 443"));
-  normal_.connected_hosts[wire::VECTOR_TCP_ACK].hosts = {*parse_prefix("192.0.2.1")};
+  prove_last_packets(samples_, 1000);
   EXPECT_THAT(describe_groups(), IsEmpty());
   add_flood(wire::VECTOR_TCP_ACK, 2000, [](PacketSpec& spec) { spec.tcp_window = 512; });
   EXPECT_THAT(describe_groups(), ElementsAre("tcp_ack, window 512"));
@@ -321,16 +311,78 @@ TEST_F(LabelsTest, FloodOfManyProtocolsHasOneSignature) {
   EXPECT_THAT(describe_groups(), testing::Contains("any, length 900"));
 }
 
-TEST_F(LabelsTest, KnownIssueFloodOfManyProtocolsGetsARuleOnAllTraffic) {
+TEST_F(LabelsTest, FloodOfManyProtocolsGetsARuleWithoutTheUsualProtocols) {
   filter_.vector = wire::VECTOR_ANY;
   add_clients(wire::VECTOR_UDP, 100);
   add_flood(wire::VECTOR_ANY, 2000, [&](PacketSpec& spec) {
     spec.protocol = 64 + random_() % 192;
     spec.payload_size += 8;  // The clients' lengths include a UDP header.
   });
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT(describe_groups(), testing::Not(testing::Contains("rate of any"))),
-      "rate of any");
+  EXPECT_THAT(describe_groups(), testing::Not(testing::Contains("rate of any")));
+  const std::vector<TrafficGroup> groups = get_groups();
+  const TrafficGroup& group = groups.at(groups.size() - 2);
+  EXPECT_TRUE(group.is_signature);
+  EXPECT_THAT(group.filter.pattern.excluded_protocols, ElementsAre(1, 6, 17));
+}
+
+TEST_F(LabelsTest, RandomPortsAtAServerGiveASignatureWithoutItsPort) {
+  filter_.vector = wire::VECTOR_UDP;
+  add_clients(wire::VECTOR_UDP, 1000);
+  add_flood(wire::VECTOR_UDP, 9000, [&](PacketSpec& spec) { spec.destination_port = random_(); });
+  const std::vector<TrafficGroup> groups = get_groups();
+  EXPECT_EQ(groups.front().filter.pattern.destination_ports,
+            complement_ranges(FieldSet{{443, 443}}));
+  EXPECT_THAT(describe_groups(), testing::SizeIs(1));
+}
+
+// A NAT's clients receive from a few services, and 5% from peers with any port. A signature of the
+// flood's packets to system ports would cover 1.6% of it.
+TEST_F(LabelsTest, SignatureWithLittleCoverageDoesNotExemptRandomPortsAtANat) {
+  filter_.vector = wire::VECTOR_UDP;
+  const auto edit_client = [&](PacketSpec& spec) {
+    spec.destination_port = 1024 + random_() % 64512;
+    if (random_() % 20 > 0) spec.source_port = std::array{443, 443, 3478, 27015}[random_() % 4];
+  };
+  add_packets(normal_.packets, wire::VECTOR_UDP, 115'000, 1024, edit_client);
+  (*normal_.ceilings_pps)[wire::VECTOR_UDP] += 2 * 140'000;
+  add_packets(samples_, wire::VECTOR_UDP, 115'000, 460, edit_client);
+  add_packets(samples_, wire::VECTOR_UDP, 900'000, 3600, [&](PacketSpec& spec) {
+    store_big_u32(spec.source.bytes.data(), random_());
+    spec.source_port = random_();
+    spec.destination_port = random_();
+  });
+  const std::vector<TrafficGroup> groups = get_groups();
+  const auto count_matches = [&](std::span<const ObservedPacket> packets) {
+    return std::ranges::count_if(packets, [&](const ObservedPacket& packet) {
+      return groups[find_group(groups, packet).value()].is_signature;
+    });
+  };
+  EXPECT_GT(count_matches(std::span(samples_).last(3600)), 0.99 * 3600);
+  EXPECT_LT(count_matches(std::span(samples_).first(460)), 0.08 * 460);
+}
+
+TEST_F(LabelsTest, LengthsBetweenTheNormalOnesAreASignature) {
+  filter_.vector = wire::VECTOR_UDP;
+  add_clients(wire::VECTOR_UDP, 400);
+  add_packets(normal_.packets, wire::VECTOR_UDP, 400, 256,
+              [&](PacketSpec& spec) { spec.payload_size = 1200 + random_() % 200; });
+  add_flood(wire::VECTOR_UDP, 9000,
+            [&](PacketSpec& spec) { spec.payload_size = 392 + random_() % 101; });
+  EXPECT_THAT(describe_groups(), ElementsAre("udp, length 400-500"));
+}
+
+TEST_F(LabelsTest, HeavyFlowsWithANewValueAreNoSignature) {
+  filter_.vector = wire::VECTOR_UDP;
+  add_clients(wire::VECTOR_UDP, 4000);
+  for (int rank = 1; rank <= 12; ++rank) {
+    const PacketSpec flow = draw_client(wire::VECTOR_UDP);
+    add_packets(samples_, wire::VECTOR_UDP, 600.0 / rank, 150 / rank, [&](PacketSpec& spec) {
+      spec = flow;
+      spec.payload_size = 1350;
+      spec.payload_prefix = random_();
+    });
+  }
+  EXPECT_FALSE(get_groups().front().is_signature);
 }
 
 TEST_F(LabelsTest, SmallReflectionHasASignatureBesideARisingService) {
@@ -533,10 +585,13 @@ TEST_F(LabelsTest, SteadyTransferDoesNotHideTheSurplus) {
               [](PacketSpec& spec) { spec.source = *parse_address("192.0.2.0"); });
   add_packets(samples_, wire::VECTOR_TCP_ACK, 800, 200, edit_transfer);
   (*normal_.ceilings_pps)[wire::VECTOR_TCP_ACK] += 800;
-  normal_.connected_hosts[wire::VECTOR_TCP_ACK].hosts = {*parse_prefix("192.0.2.1")};
-  EXPECT_NEAR(get_groups().back().surplus_pps, 0, 1);
-  add_packets(samples_, wire::VECTOR_TCP_ACK, 500, 125);
-  EXPECT_NEAR(get_groups().back().surplus_pps, 500, 1);
+  prove_last_packets(normal_.packets, 256);
+  prove_last_packets(samples_, 200);
+  EXPECT_NEAR(get_groups().at(1).surplus_pps, 0, 1);
+  add_packets(samples_, wire::VECTOR_TCP_ACK, 300, 75);
+  EXPECT_NEAR(get_groups().at(1).surplus_pps, 300, 1);
+  add_packets(samples_, wire::VECTOR_TCP_ACK, 200, 50);
+  EXPECT_THAT(describe_groups(), ElementsAre("rate of tcp_ack"));
 }
 
 TEST_F(LabelsTest, SynFloodAtAVictimWithoutTcpClientsExplainsTheAlert) {
@@ -551,57 +606,6 @@ TEST_F(LabelsTest, SynFloodAtAVictimWithoutTcpClientsExplainsTheAlert) {
   ASSERT_EQ(group.filter.vector, wire::VECTOR_UDP);
   EXPECT_TRUE(group.is_outside_flood);
   EXPECT_EQ(group.surplus_pps, 0);
-}
-
-TEST_F(LabelsTest, FailedSynsFromTheClientsNetworksSolicitResets) {
-  filter_.vector = wire::VECTOR_ANY;
-  normal_.are_answers_visible = true;
-  add_packets(normal_.packets, wire::VECTOR_TCP_SYN, 100, 256);
-  add_packets(samples_, wire::VECTOR_TCP_SYN, 20, 40, {}, Handshake::kComplete);
-  add_packets(samples_, wire::VECTOR_TCP_SYN, 50, 100, {}, Handshake::kIncomplete);
-  add_packets(samples_, wire::VECTOR_TCP_RST, 50, 100,
-              [](PacketSpec& spec) { spec.tcp_window = 0; });
-  const std::vector<TrafficGroup> groups = get_groups();
-  EXPECT_TRUE(groups[find_group(groups, samples_.back()).value()].is_solicited);
-}
-
-TEST_F(LabelsTest, UnreachableErrorsAreSolicitedUpToTheRateOfFailedSyns) {
-  filter_.vector = wire::VECTOR_ANY;
-  for (const auto& [type_and_code, pps, handshake, is_solicited] :
-       {std::tuple(0x030d, 100, Handshake::kIncomplete, true),
-        {0x0301, 100, Handshake::kIncomplete, true},
-        {0x030d, 3000, Handshake::kIncomplete, false},
-        {0x030d, 100, Handshake::kComplete, false},
-        {0x0800, 100, Handshake::kIncomplete, false}}) {
-    reset_traffic();
-    normal_.are_answers_visible = true;
-    add_clients(wire::VECTOR_TCP_SYN, 100);
-    add_flood(wire::VECTOR_TCP_SYN, 1000, {}, handshake);
-    add_flood(wire::VECTOR_ICMP, pps,
-              [value = type_and_code](PacketSpec& spec) { spec.icmp_type_and_code = value; });
-    const std::vector<TrafficGroup> groups = get_groups();
-    EXPECT_EQ(groups[find_group(groups, samples_.back()).value()].is_solicited, is_solicited);
-  }
-}
-
-TEST_F(LabelsTest, UsualClientsSolicitNoResets) {
-  const auto has_solicited_group = [&] {
-    return std::ranges::any_of(get_groups(), &TrafficGroup::is_solicited);
-  };
-  filter_.vector = wire::VECTOR_ANY;
-  add_clients(wire::VECTOR_TCP_SYN, 200);
-  add_flood(wire::VECTOR_TCP_RST, 240, [](PacketSpec& spec) {
-    spec.tcp_flags = kTcpFlagRst;
-    spec.tcp_window = 0;
-  });
-  EXPECT_FALSE(has_solicited_group());
-  add_packets(samples_, wire::VECTOR_TCP_SYN, 200, 50);  // Forges the clients' networks.
-  EXPECT_TRUE(has_solicited_group());
-  std::erase_if(samples_, [](const ObservedPacket& packet) {
-    return matches_vector(packet.input, wire::VECTOR_TCP_SYN);
-  });
-  add_flood(wire::VECTOR_TCP_SYN, 200);  // Replaces the clients.
-  EXPECT_TRUE(has_solicited_group());
 }
 
 TEST_F(LabelsTest, NamedVectorThatProfileLacksIsSignatureWithinMargin) {

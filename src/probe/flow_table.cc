@@ -1,0 +1,296 @@
+#include "probe/flow_table.h"
+
+#include "probe/handshake_recorder.h"
+
+namespace bifrost {
+namespace {
+
+// Linux retransmits a SYN-ACK for 31 s.
+constexpr FlowPartition::Limits kRequestLimits{800'000, 1 << 19, 45s};
+constexpr FlowPartition::Limits kConnectionLimits{800'000, 1 << 21, 10s};
+constexpr FlowPartition::Limits kAnswerLimits{1'200'000, 1 << 21, 10s};
+constexpr Duration kBudgetPeriod = 125ms;
+constexpr uint32_t kMaxEntryPacketCount = (1 << 20) - 1;
+constexpr uint8_t kFinFlag = 0x01;
+// A segment advances the sequence numbers by at most this much.
+constexpr uint64_t kMaxSegmentSize = 9000;
+constexpr uint64_t kSequenceMargin = 1 << 16;
+// A client's socket has one peer, but a stub resolver has up to three servers.
+constexpr uint32_t kMaxStubServerCount = 3;
+
+uint32_t get_max_peer_count(uint16_t remote_port) {
+  return remote_port == kDnsServerPort ? kMaxStubServerCount : 1;
+}
+
+bool may_be_client_port(uint16_t local_port, uint16_t remote_port) {
+  return local_port >= kMinEphemeralPort ||
+         (local_port >= kMinClientPort && local_port > remote_port);
+}
+
+// True for the packets that a server sends only after a handshake: QUIC's with a short header that
+// are too long for a stateless reset (RFC 9000 10.3, 17.3), and WireGuard's transport data.
+bool is_authenticated_datagram(const DigestInput& sent) {
+  constexpr uint16_t kQuicPort = 443;
+  constexpr uint16_t kMinQuicDataLength = 1200;
+  constexpr uint32_t kWireGuardDataHeader = 0x04000000;
+  const uint32_t header = load_big_u32(&sent.bytes[DigestInput::kUpperLayerOffset + 8]);
+  if (sent.get_source_port() == kQuicPort)
+    return header >> 30 == 1 && sent.get_upper_layer_length() >= kMinQuicDataLength;
+  return header == kWireGuardDataHeader && sent.get_source_port() >= kMinClientPort;
+}
+
+uint32_t get_next_sequence(const DigestInput& segment, uint8_t flags) {
+  return load_big_u32(&segment.bytes[DigestInput::kUpperLayerOffset + 4]) +
+         get_tcp_data_size(segment) + ((flags & (kTcpFlagSyn | kFinFlag)) != 0 ? 1 : 0);
+}
+
+void count_entry_packet(FlowPartition::Entry& entry) {
+  if (entry.packet_count < kMaxEntryPacketCount) ++entry.packet_count;
+}
+
+// Raises `match` to `role`, if the entries of `key` in `partition` include one that `accepts`.
+void match_entries(const FlowPartition& partition, FlowKey key, TimePoint time, wire::FlowRole role,
+                   const auto& accepts, FlowMatch& match) {
+  partition.visit_entries(key, time, [&](const FlowPartition::Entry& entry, double sent_pps) {
+    match.sent_pps = std::max(match.sent_pps, sent_pps);
+    match.role = std::max(match.role, accepts(entry) ? role : wire::FLOW_ROLE_SERVER);
+  });
+}
+
+bool accept_entry(const FlowPartition::Entry& /*entry*/) {
+  return true;
+}
+
+}  // namespace
+
+void FlowPartition::start_batch(TimePoint now) {
+  now_ = now;
+  if (budget_time_ <= now - kBudgetPeriod) {
+    budget_time_ = now;
+    packet_count_ = 0;
+    max_packet_count_ = size_t(limits_.max_pps * to_seconds(kBudgetPeriod));
+  }
+  is_generation_due_ = generations_.empty() ||
+                       generations_.back().start <= now - kGenerationDuration ||
+                       generations_.back().entries.size() >= kMaxGenerationSize;
+}
+
+FlowPartition::Generation& FlowPartition::get_current_generation() {
+  if (std::exchange(is_generation_due_, false)) [[unlikely]] {
+    const size_t expected_size = generations_.empty() ? 0 : generations_.back().entries.size();
+    while (get_entry_count() + kMaxGenerationSize >
+           limits_.max_entry_count + kMaxGenerationSize / 10)
+      generations_.pop_front();
+    generations_.push_back({now_, now_, decltype(Generation::entries)(0, hash_)});
+    generations_.back().entries.reserve(expected_size);
+  }
+  generations_.back().end = now_;
+  return generations_.back();
+}
+
+FlowPartition::Entry& FlowPartition::add_packet(FlowKey key) {
+  Generation& generation = get_current_generation();
+  Entry& entry = generation.entries[key];
+  if (entry.packet_count == 0) entry.start_ms = to_milliseconds(now_ - generation.start);
+  count_entry_packet(entry);
+  return entry;
+}
+
+bool FlowPartition::add_packet_if_known(FlowKey key) {
+  auto& entries = get_current_generation().entries;
+  const auto entry = entries.find(key);
+  if (entry != entries.end()) count_entry_packet(entry->second);
+  return entry != entries.end();
+}
+
+void FlowPartition::remove_generations_before(TimePoint time) {
+  while (!generations_.empty() && generations_.front().end < time - limits_.max_idle_time)
+    generations_.pop_front();
+}
+
+size_t FlowPartition::get_entry_count() const {
+  size_t count = 0;
+  for (const Generation& generation : generations_) count += generation.entries.size();
+  return count;
+}
+
+FlowTable::FlowTable(uint64_t seed)
+    : hash_{seed},
+      requests_(kRequestLimits, seed),
+      connections_(kConnectionLimits, seed),
+      answers_(kAnswerLimits, seed) {}
+
+void FlowTable::add_packets(const PacketBatch& batch, const PacketColumns& columns,
+                            const PrefixIndex& hosts, TimePoint now) {
+  const InputBits candidates = columns.select_sources(hosts.get_subnet_filter());
+  if (!has_any_input(candidates)) return;
+  for (FlowPartition* partition : {&requests_, &connections_, &answers_})
+    partition->start_batch(now);
+  const TimePoint second_start = std::chrono::floor<std::chrono::seconds>(now);
+  if (host_seconds_.empty() || host_seconds_.back().start < second_start)
+    host_seconds_.push_back({second_start, decltype(HostSecond::hosts)(0, hash_)});
+  auto& counts = host_seconds_.back().hosts;
+  visit_inputs(candidates, [&](size_t index) {
+    const DigestInput& input = batch.inputs[index];
+    const AddressKey source = get_source_key(input);
+    if (!hosts.may_contain(source) || input.get_fragment_offset() != 0 || !hosts.contains(source))
+      return;
+    const std::optional<Vector> answered_vector = add_packet(input);
+    if (!answered_vector) return;
+    auto host = counts.find(source);
+    if (host == counts.end()) {
+      if (counts.size() == kMaxHostCount) return;
+      host = counts.try_emplace(source).first;
+    }
+    ++host->second[*answered_vector];
+  });
+}
+
+std::optional<Vector> FlowTable::add_packet(const DigestInput& sent) {
+  if (const auto flags = sent.get_tcp_flags()) return add_segment(sent, *flags);
+  if (sent.get_protocol() == kProtocolUdp && sent.get_source_port()) return add_datagram(sent);
+  const bool is_icmp = sent.get_protocol() == (sent.is_ipv6() ? kProtocolIcmpv6 : kProtocolIcmp);
+  if (is_icmp_error(sent)) return std::nullopt;
+  return add_answer(sent, is_icmp ? wire::VECTOR_ICMP : wire::VECTOR_ANY);
+}
+
+std::optional<Vector> FlowTable::add_segment(const DigestInput& sent, uint8_t flags) {
+  // A reset says that there is no flow.
+  if ((flags & kTcpFlagRst) != 0) return std::nullopt;
+  const bool is_syn = (flags & kTcpFlagSyn) != 0;
+  const bool is_answer = is_syn && (flags & kTcpFlagAck) != 0;
+  FlowPartition& partition = is_answer ? answers_ : is_syn ? requests_ : connections_;
+  if (!partition.admit_packet()) return std::nullopt;
+  partition.add_packet(get_flow_key(sent, FlowDirection::kSent)).number =
+      get_next_sequence(sent, flags);
+  return is_answer ? wire::VECTOR_TCP_SYN : wire::VECTOR_ANY;
+}
+
+std::optional<Vector> FlowTable::add_datagram(const DigestInput& sent) {
+  const uint16_t remote_port = *sent.get_destination_port();
+  if (is_dns_query(sent)) {
+    if (!requests_.admit_packet()) return std::nullopt;
+    requests_.add_packet(get_request_key(get_flow_key(sent, FlowDirection::kSent), sent));
+    return wire::VECTOR_ANY;
+  }
+  if (is_authenticated_datagram(sent)) {
+    if (!connections_.admit_packet()) return std::nullopt;
+    connections_.add_packet(get_flow_key(sent, FlowDirection::kSent)).number = 1;
+    return wire::VECTOR_UDP;
+  }
+  if (!may_be_client_port(*sent.get_source_port(), remote_port))
+    return add_answer(sent, wire::VECTOR_UDP);
+  if (!connections_.admit_packet()) return std::nullopt;
+  const FlowKey key = get_flow_key(sent, FlowDirection::kSent);
+  if (connections_.add_packet_if_known(key)) return wire::VECTOR_ANY;
+  // A service therefore takes only its socket's entry and those of its first peers.
+  uint32_t& peer_count = connections_.add_packet(get_socket_key(sent, FlowDirection::kSent)).number;
+  if (++peer_count > get_max_peer_count(remote_port)) return add_answer(sent, wire::VECTOR_UDP);
+  connections_.add_packet(key);
+  return wire::VECTOR_ANY;
+}
+
+std::optional<Vector> FlowTable::add_answer(const DigestInput& sent, Vector vector) {
+  if (!answers_.admit_packet()) return std::nullopt;
+  answers_.add_packet(get_flow_key(sent, FlowDirection::kSent));
+  return vector;
+}
+
+void FlowTable::remove_flows_before(TimePoint time) {
+  for (FlowPartition* partition : {&requests_, &connections_, &answers_})
+    partition->remove_generations_before(time);
+  while (!host_seconds_.empty() && host_seconds_.front().start < time) host_seconds_.pop_front();
+}
+
+FlowMatch FlowTable::find_match(const Sample& received) const {
+  const DigestInput& input = received.input;
+  if (input.get_fragment_offset() != 0 || is_icmp_error(input)) return {};
+  const FlowKey key = get_flow_key(input, FlowDirection::kReceived);
+  if (const auto flags = input.get_tcp_flags()) return find_segment_match(received, key, *flags);
+  if (input.get_protocol() == kProtocolUdp && input.get_source_port())
+    return find_datagram_match(received, key);
+  FlowMatch match;
+  match_entries(answers_, key, received.time, wire::FLOW_ROLE_SERVER, accept_entry, match);
+  return match;
+}
+
+FlowMatch FlowTable::find_segment_match(const Sample& received, FlowKey key, uint8_t flags) const {
+  const bool has_ack = (flags & kTcpFlagAck) != 0;
+  if (!has_ack && (flags & (kTcpFlagSyn | kTcpFlagRst)) != kTcpFlagRst) return {};
+  const uint32_t ack_number =
+      load_big_u32(&received.input.bytes[DigestInput::kUpperLayerOffset + 8]);
+  // A forger cannot know the number. A bare reset has none, and is one host's answer to one packet.
+  const auto is_acknowledged = [&](const FlowPartition::Entry& entry) {
+    const uint32_t distance = std::min(ack_number - entry.number, entry.number - ack_number);
+    return !has_ack || distance <= kSequenceMargin + (entry.packet_count - 1) * kMaxSegmentSize;
+  };
+  FlowMatch match;
+  if ((flags & (kTcpFlagSyn | kTcpFlagRst)) != 0)
+    match_entries(requests_, key, received.time, wire::FLOW_ROLE_REQUESTER, is_acknowledged, match);
+  if ((flags & kTcpFlagSyn) != 0) return match;
+  match_entries(answers_, key, received.time, wire::FLOW_ROLE_REQUESTER, is_acknowledged, match);
+  match_entries(connections_, key, received.time,
+                has_ack ? wire::FLOW_ROLE_CONNECTED : wire::FLOW_ROLE_REQUESTER, is_acknowledged,
+                match);
+  return match;
+}
+
+FlowMatch FlowTable::find_datagram_match(const Sample& received, FlowKey key) const {
+  const DigestInput& input = received.input;
+  const uint16_t remote_port = *input.get_source_port();
+  FlowMatch match;
+  if (remote_port == kDnsServerPort) {
+    match_entries(requests_, get_request_key(key, input), received.time, wire::FLOW_ROLE_REQUESTER,
+                  accept_entry, match);
+    if (match.role != wire::FLOW_ROLE_NONE) return match;
+  }
+  match_entries(answers_, key, received.time, wire::FLOW_ROLE_SERVER, accept_entry, match);
+  connections_.visit_entries(
+      key, received.time, [&](const FlowPartition::Entry& flow, double sent_pps) {
+        match.sent_pps = std::max(match.sent_pps, sent_pps);
+        match.role = std::max(
+            match.role, flow.number != 0 ? wire::FLOW_ROLE_CONNECTED : wire::FLOW_ROLE_UDP_CLIENT);
+      });
+  if (match.role != wire::FLOW_ROLE_UDP_CLIENT) return match;
+  connections_.visit_entries(get_socket_key(input, FlowDirection::kReceived), received.time,
+                             [&](const FlowPartition::Entry& socket, double /*sent_pps*/) {
+                               if (socket.number > get_max_peer_count(remote_port))
+                                 match.role = wire::FLOW_ROLE_SERVER;
+                             });
+  return match;
+}
+
+FlowMatch FlowTable::find_quoted_match(FlowKey quoted_flow, TimePoint time) const {
+  FlowMatch match;
+  for (const FlowPartition* partition : {&requests_, &connections_, &answers_})
+    match_entries(*partition, quoted_flow, time, wire::FLOW_ROLE_REQUESTER, accept_entry, match);
+  return match;
+}
+
+bool FlowTable::count_answers(const AddressRange& range,
+                              std::map<TimePoint, AnswerCounts>& counts) const {
+  bool may_have_sent = false;
+  for (const HostSecond& second : host_seconds_) {
+    may_have_sent |= second.hosts.size() == kMaxHostCount;
+    const auto add_counts = [&](const AnswerCounts& host_counts) {
+      may_have_sent = true;
+      AnswerCounts& sums = counts[second.start];
+      std::ranges::transform(sums, host_counts, sums.begin(), std::plus());
+    };
+    if (range.first == range.last) {
+      if (const auto host = second.hosts.find(range.first); host != second.hosts.end())
+        add_counts(host->second);
+      continue;
+    }
+    for (const auto& [address, host_counts] : second.hosts) {
+      if (range.contains({address, address})) add_counts(host_counts);
+    }
+  }
+  return may_have_sent;
+}
+
+size_t FlowTable::get_entry_count() const {
+  return requests_.get_entry_count() + connections_.get_entry_count() + answers_.get_entry_count();
+}
+
+}  // namespace bifrost

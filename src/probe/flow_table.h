@@ -1,0 +1,140 @@
+// Remembers the flows on which the member's own hosts send, in one direction of one input. Only
+// their packets create entries, so a flood adds nothing but its answers, and those have a partition
+// of their own. A received packet is looked up only if it is sampled. See journal/flow-labels.md.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <map>
+
+#include "packet/sample_batch.h"
+#include "probe/prefix_index.h"
+#include "probe/sampling_random.h"
+#include "profile/flow_label.h"
+
+namespace bifrost {
+
+// Keyed, because remote senders choose a part of each key.
+struct KeyedFlowHash {
+  using is_avalanching = void;
+  uint64_t seed = 0;
+
+  size_t operator()(uint64_t key) const { return fold_product(key ^ seed, 0x9e3779b97f4a7c15); }
+  size_t operator()(AddressKey address) const {
+    return (*this)((*this)(uint64_t(address >> 64)) ^ uint64_t(address));
+  }
+};
+
+// Flows of one kind, in generations of a few seconds. A full partition drops its oldest generation.
+class FlowPartition {
+ public:
+  static constexpr Duration kGenerationDuration = 4s;
+  static constexpr size_t kMaxGenerationSize = 200'000;  // Takes 4 MiB.
+
+  struct Entry {
+    // TCP: the next sequence number. UDP: 1 after a handshake. A socket: its count of peers.
+    uint32_t number = 0;
+    uint32_t packet_count : 20 = 0;
+    uint32_t start_ms : 12 = 0;  // Of the first packet, in its generation.
+  };
+  struct Limits {
+    size_t max_entry_count = 0;
+    double max_pps = 0;
+    Duration max_idle_time{};  // Between a sent packet and a received one that it explains.
+  };
+
+  FlowPartition(Limits limits, uint64_t seed) : limits_(limits), hash_{seed} {}
+
+  // Call before each batch. Starts a generation if one is due, and renews the packet budget.
+  void start_batch(TimePoint now);
+  // Counts a packet against the budget. Returns false if the packet must be skipped.
+  bool admit_packet() { return ++packet_count_ <= max_packet_count_; }
+  // These two use the current generation, and count a packet of the entry.
+  Entry& add_packet(FlowKey key);
+  bool add_packet_if_known(FlowKey key);
+  void remove_generations_before(TimePoint time);
+
+  // Calls visit(const Entry&, double sent_pps) for each generation near `time` that has `key`.
+  // `sent_pps` omits the first packet.
+  void visit_entries(FlowKey key, TimePoint time, const auto& visit) const {
+    for (const Generation& generation : generations_) {
+      if (generation.end < time - limits_.max_idle_time || generation.start > time + kMaxReplyDelay)
+        continue;
+      const auto entry = generation.entries.find(key);
+      if (entry == generation.entries.end()) continue;
+      const Duration duration = generation.end - generation.start - 1ms * entry->second.start_ms;
+      visit(entry->second,
+            (entry->second.packet_count - 1) / to_seconds(std::max(duration, kMinRateDuration)));
+    }
+  }
+  size_t get_entry_count() const;
+
+ private:
+  static constexpr Duration kMaxReplyDelay = 1s;
+  static constexpr Duration kMinRateDuration = 250ms;
+
+  struct Generation {
+    TimePoint start;
+    TimePoint end;
+    boost::unordered_flat_map<FlowKey, Entry, KeyedFlowHash> entries;
+  };
+
+  Generation& get_current_generation();
+
+  Limits limits_;
+  KeyedFlowHash hash_;
+  std::deque<Generation> generations_;  // Oldest first.
+  bool is_generation_due_ = true;
+  TimePoint now_;
+  TimePoint budget_time_ = TimePoint::min();
+  size_t packet_count_ = 0;  // Since `budget_time_`.
+  size_t max_packet_count_ = 0;
+};
+
+// The answers that services sent in one second, by the Vector of the requests. VECTOR_ANY counts
+// the packets that are no answers.
+using AnswerCounts = std::array<uint32_t, wire::Vector_ARRAYSIZE>;
+
+class FlowTable {
+ public:
+  static constexpr size_t kMaxHostCount = 2048;  // In the answer counts of one second.
+
+  explicit FlowTable(uint64_t seed);
+
+  // Records the packets whose source is in `hosts`.
+  void add_packets(const PacketBatch& batch, const PacketColumns& columns, const PrefixIndex& hosts,
+                   TimePoint now);
+  void remove_flows_before(TimePoint time);
+
+  // Returns what the destination of `received` sent on its flow, at about its time.
+  FlowMatch find_match(const Sample& received) const;
+  // The same for an ICMP error at `time`.
+  FlowMatch find_quoted_match(FlowKey quoted_flow, TimePoint time) const;
+  // Adds the answers of the hosts in `range` to `counts`, by the start of their second. Returns
+  // false if none of them has sent anything.
+  bool count_answers(const AddressRange& range, std::map<TimePoint, AnswerCounts>& counts) const;
+  size_t get_entry_count() const;
+
+ private:
+  struct HostSecond {
+    TimePoint start;
+    boost::unordered_flat_map<AddressKey, AnswerCounts, KeyedFlowHash> hosts;
+  };
+
+  // These return the Vector that `sent` answers, VECTOR_ANY if it is no answer, and nullopt if it
+  // was skipped.
+  std::optional<Vector> add_packet(const DigestInput& sent);
+  std::optional<Vector> add_segment(const DigestInput& sent, uint8_t flags);
+  std::optional<Vector> add_datagram(const DigestInput& sent);
+  std::optional<Vector> add_answer(const DigestInput& sent, Vector vector);
+  FlowMatch find_segment_match(const Sample& received, FlowKey key, uint8_t flags) const;
+  FlowMatch find_datagram_match(const Sample& received, FlowKey key) const;
+
+  KeyedFlowHash hash_;
+  FlowPartition requests_;     // SYNs and DNS queries.
+  FlowPartition connections_;  // Established connections, and UDP clients with their sockets.
+  FlowPartition answers_;      // Whatever a forged packet can cause.
+  std::deque<HostSecond> host_seconds_;
+};
+
+}  // namespace bifrost

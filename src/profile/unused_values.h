@@ -1,0 +1,29 @@
+// A flood with random ports or protocols has no value of its own, but avoids no value either. These
+// functions propose the values that normal traffic does not use. They choose among a few fixed
+// ranges and the services' ports, so a gap that chance left in the profile is never a result.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "profile/observed_packet.h"
+
+namespace bifrost {
+
+struct ValueUse {
+  void add_traffic(const ObservedPacket& packet);
+  void add_normal(const ObservedPacket& packet, double fraction);
+
+  double traffic_weight = 0;
+  size_t traffic_count = 0;
+  double normal_fraction = 0;
+  std::set<Prefix> normal_networks;  // Of the sources.
+};
+using ValueUses = std::map<uint16_t, ValueUse>;
+
+// Both omit the frequent values of the traffic, which are floods or services of their own. They
+// return no values if those leave too few samples.
+FieldSet find_unused_ports(const ValueUses& uses);
+FieldSet find_unused_protocols(const ValueUses& uses, bool is_ipv6);
+
+}  // namespace bifrost
