@@ -37,6 +37,15 @@ TEST(ProbeConfigTest, DetectsOffloadsUnlessTheKernelMarksThem) {
   EXPECT_EQ(get_offloads(live + "tunnel = 'gre'"), OffloadState::kUnknown);
 }
 
+TEST(ProbeConfigTest, DetectorThresholdNeedsPacketsOrBits) {
+  const std::string entry =
+      "direction = 'in'\ntype = 'af_packet'\ninterface = 'eth1'\n[[detector.thresholds]]\n";
+  EXPECT_FALSE(parse_probe_input(entry + "vector = 'udp'"));
+  EXPECT_FALSE(parse_probe_input(entry + "threshold_bps = 10"));
+  const ProbeConfig config = parse_probe_input(entry + "threshold_bps = 2e9").value();
+  EXPECT_EQ(config.service.detector.thresholds.at(0).line_rate, BitRate{2e9});
+}
+
 TEST(ProbeConfigTest, TunnelSendersNeedATunnel) {
   const std::string live =
       "direction = 'in'\ntype = 'af_packet'\ninterface = 'eth1'\ntunnel_senders = ['192.0.2.1']\n";

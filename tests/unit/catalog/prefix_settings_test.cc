@@ -19,6 +19,14 @@ TEST(PrefixSettingsTest, TakesEachSettingFromLongestEntryThatSetsIt) {
   EXPECT_EQ(resolve_prefix_settings(entries, to_prefix("10.0.1.1")).capacity, std::nullopt);
 }
 
+TEST(PrefixSettingsTest, HostInheritsTheLinkCapacityOfItsPrefix) {
+  const std::vector<PrefixSettings> entries = {
+      {.prefix = to_prefix("10.0.0.0/16"), .link_capacity = BitRate{1e10}},
+      {.prefix = to_prefix("10.0.0.0/24"), .link_capacity = BitRate{1e9}},
+      {to_prefix("10.0.0.1"), PacketRate{5}}};
+  EXPECT_EQ(resolve_prefix_settings(entries, to_prefix("10.0.0.1")).link_capacity, BitRate{1e9});
+}
+
 TEST(PrefixSettingsTest, AddsExemptSourcesOfEnclosedEntriesAndWidensThemToFit) {
   std::vector<PrefixSettings> entries(17);
   for (int host = 0; PrefixSettings & entry : entries) {
