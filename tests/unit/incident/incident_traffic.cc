@@ -211,7 +211,7 @@ void IncidentTraffic::forward_packet(Sender& sender, lab::Packet packet) {
   if (capture) capture->samples.push_back({input, loop_.now()});
 
   if (!flow.is_answered || !matches_vector(input, wire::VECTOR_TCP_SYN) ||
-      !victims_->admit_syn(spec.destination, loop_.now())) {
+      !victims_->admit_load(1, loop_.now(), spec.destination)) {
     return;
   }
   spec = lab::build_syn_ack(spec, sender.scenario.seed);

@@ -8,9 +8,9 @@
 
 #include "capture/capture_input.h"
 #include "evidence/sample_set.h"
+#include "lab/router/bottleneck.h"
 #include "lab/router/flow_source.h"
 #include "lab/router/rule_table.h"
-#include "lab/router/victims.h"
 #include "tests/support/memory_data_plane.h"
 
 namespace bifrost {
@@ -121,7 +121,7 @@ class IncidentTraffic {
   std::map<std::string, Mirror> mirrors_;
   std::map<char, Router> routers_;
   std::list<Sender> senders_;
-  std::optional<lab::Victims> victims_;
+  std::optional<lab::Bottleneck> victims_;
   Timer timer_;
 };
 
