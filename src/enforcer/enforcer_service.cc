@@ -74,12 +74,8 @@ EnforcerService::EnforcerService(EventLoop& loop, Transport& transport, DataPlan
   });
 }
 
-// A count is final unless its lease gets a rule again.
 void EnforcerService::attach_counter_storage(const wire::StoredDropCounters& stored,
                                              RuleSynchronizer::StoreFunction store) {
-  for (const auto& [lease_id, counter] : stored.counters()) {
-    final_drop_counts_.set_count(lease_id, counter.earlier_count() + counter.listed_count());
-  }
   synchronizer_.attach_counter_storage(stored, std::move(store));
 }
 
@@ -270,7 +266,9 @@ void EnforcerService::process_changes() {
     const wire::LeaseStatus& status = change.status;
     if (!is_live(status.state())) {
       spdlog::info("lease {} has ended: {}", status.lease_id(), status.detail());
-      synchronizer_.retain_final_drop_count(change.rule_match);
+    }
+    if (!has_rule(status.state())) {
+      synchronizer_.record_lease_without_rule(status.lease_id(), change.rule_match);
     }
     synchronizer_.mark_dirty(change.rule_match);
     get_pending_update(change.rule_match).changed_leases[status.lease_id()] = status;
@@ -371,6 +369,9 @@ void EnforcerService::add_whole_table(TimePoint now, wire::EnforcerStatus& statu
   }
   const auto& counts = final_drop_counts_.get_counts();
   status.mutable_final_drop_counts()->insert(counts.begin(), counts.end());
+  for (const auto& [lease_id, count] : synchronizer_.list_inherited_drop_counts()) {
+    if (count > 0) (*status.mutable_final_drop_counts())[lease_id] = count;
+  }
   if (!links_) return;
   wire::EnforcerStatus::LinkList& links = *status.mutable_links();
   for (const LinkId& link : *links_) links.add_ids(link.value);

@@ -13,8 +13,8 @@ namespace {
 constexpr Duration kListingInterval = 5s;
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kMinDropRateInterval = 1s;
-// A lease that a restart has lost returns with its requester's next order.
-constexpr Duration kInheritedCounterLifetime = 10min;
+// A router may discard the counter of an expired rule, so it is read this much earlier.
+constexpr Duration kExpiryCountLead = 200ms;
 // After a listing for final drop counts, none follows for this many times its duration.
 constexpr int kFinalCountBackoffFactor = 10;
 // A listed expiry is a lower bound that includes the listing's latency and rounding.
@@ -53,6 +53,15 @@ bool is_equal(const Rule* installed, const std::optional<Rule>& needed) {
          installed->classes == needed->classes;
 }
 
+bool are_equal(const wire::StoredDropCounters& first, const wire::StoredDropCounters& second) {
+  return first.counters_size() == second.counters_size() &&
+         std::all_of(first.counters().begin(), first.counters().end(), [&](const auto& entry) {
+           const auto other = second.counters().find(entry.first);
+           return other != second.counters().end() &&
+                  other->second.SerializeAsString() == entry.second.SerializeAsString();
+         });
+}
+
 void count_failure(const char* kind) {
   get_counter("data_plane_failures_total", "Refused operations and outages of the data plane",
               {{"kind", kind}})
@@ -78,6 +87,7 @@ void RuleSynchronizer::handle_availability(const Result<>& availability) {
   if (was_ready || readiness_.error().message != message) spdlog::warn("{}", message);
   readiness_ = make_error(ErrorCode::kUnavailable, "{}", message);
   listing_timer_.cancel();
+  expiry_count_timer_.cancel();
   if (!was_ready) return on_event_();  // The warnings may have changed.
 
   count_failure("outage");
@@ -95,6 +105,22 @@ void RuleSynchronizer::request_listing() {
 
 void RuleSynchronizer::schedule_listing() {
   listing_timer_ = loop_.schedule(kListingInterval, [this] { request_listing(); });
+  schedule_expiry_count();
+}
+
+void RuleSynchronizer::schedule_expiry_count() {
+  const TimePoint now = loop_.now();
+  Duration delay = Duration::max();
+  for (const auto& [match, rule] : installed_rules_) {
+    if (rule.dropped_packet_count && rule.expiry > now + kExpiryCountLead) {
+      delay = std::min<Duration>(delay, rule.expiry - kExpiryCountLead - now);
+    }
+  }
+  if (delay > kListingInterval) return expiry_count_timer_.cancel();
+  expiry_count_timer_ = loop_.schedule(delay, [this] {
+    read_final_drop_counts();
+    schedule_expiry_count();
+  });
 }
 
 // Operations take effect in call order, so the removals that follow need not wait for the result.
@@ -111,12 +137,12 @@ void RuleSynchronizer::record_counts(const std::vector<Rule>& rules) {
   std::erase_if(final_drop_counts_,
                 [this](const auto& entry) { return !is_in_flight(entry.first); });
   for (const auto& [match, count] : data_plane_.get_ended_drop_counts()) {
-    if (drop_counters_.contains(match)) drop_counters_[match].record_count(count);
+    if (drop_counters_.contains(match)) get_drop_counter(match).record_count(count);
     retain_final_drop_count(match);
   }
   for (const Rule& rule : rules) {
     if (!rule.dropped_packet_count) continue;
-    DropCounter& counter = drop_counters_[rule.match];
+    DropCounter& counter = get_drop_counter(rule.match);
     if (rule.is_counter_restored) counter.restore_count(*rule.dropped_packet_count);
     counter.record_count(*rule.dropped_packet_count);
     if (table_.list_lease_ids(rule.match).empty())
@@ -126,9 +152,9 @@ void RuleSynchronizer::record_counts(const std::vector<Rule>& rules) {
 
 void RuleSynchronizer::retain_final_drop_count(const RuleMatch& match) {
   const auto counter = drop_counters_.find(match);
-  if (counter != drop_counters_.end() && counter->second.get_total() > 0 &&
+  if (counter != drop_counters_.end() && counter->second->get_total() > 0 &&
       table_.list_lease_ids(match).empty()) {
-    final_drop_counts_[match] = counter->second.get_total();
+    final_drop_counts_[match] = counter->second->get_total();
   }
 }
 
@@ -159,82 +185,81 @@ std::optional<double> RuleSynchronizer::find_drop_pps(const RuleMatch& match) co
   return rate == drop_rates_.end() ? std::nullopt : rate->second.pps;
 }
 
-void RuleSynchronizer::DropCounter::record_count(uint64_t count) {
-  if (count < listed_count) earlier_count += listed_count;
-  listed_count = count;
-}
-
-void RuleSynchronizer::DropCounter::restore_count(uint64_t count) {
-  earlier_count = std::max(get_total(), count) - count;
-  listed_count = count;
-}
-
 void RuleSynchronizer::attach_counter_storage(const wire::StoredDropCounters& stored,
                                               StoreFunction store) {
   store_counters_ = std::move(store);
-  for (const auto& [lease_id, counter] : stored.counters()) {
-    inherited_counters_[lease_id] = {counter.id(), counter.earlier_count(), counter.listed_count()};
-  }
-  stored_counters_ = inherited_counters_;
+  stored_counters_ = stored;
+  ledger_.load_records(stored);
 }
 
-std::optional<RuleSynchronizer::DropCounter> RuleSynchronizer::take_inherited_counter(
-    const RuleMatch& match) {
-  if (match.is_count_only) return std::nullopt;
-  for (const std::string& lease_id : table_.list_lease_ids(match)) {
-    const auto entry = inherited_counters_.find(lease_id);
-    if (entry == inherited_counters_.end()) continue;
-    // The leases of a shared rule have equal counters.
-    const DropCounter counter = entry->second;
-    std::erase_if(inherited_counters_, [&](const auto& other) { return other.second == counter; });
-    return counter;
-  }
-  return std::nullopt;
+DropCounter& RuleSynchronizer::get_drop_counter(const RuleMatch& match) {
+  DropLedger::Counter& counter = drop_counters_[match];
+  if (!counter) counter = std::make_shared<DropCounter>();
+  return *counter;
 }
 
 // Readers add the counts of different identifiers, so a count continues only under its own.
 void RuleSynchronizer::start_drop_counter(const RuleMatch& match) {
   if (drop_counters_.contains(match)) return;
   final_drop_counts_.erase(match);
-  const std::optional<DropCounter> inherited = take_inherited_counter(match);
-  DropCounter& counter = drop_counters_[match] =
-      inherited && inherited->id != 0 ? *inherited : DropCounter{++last_counter_id_};
-  counter.record_count(0);
+  const DropLedger::Counter previous =
+      match.is_count_only ? nullptr : ledger_.find_counter(table_.list_lease_ids(match));
+  drop_counters_[match] = previous && previous->id != 0
+                              ? previous
+                              : std::make_shared<DropCounter>(DropCounter{++last_counter_id_});
+  drop_counters_[match]->record_count(0);
+}
+
+void RuleSynchronizer::record_holders(const RuleMatch& match) {
+  const auto counter = drop_counters_.find(match);
+  if (counter == drop_counters_.end() || match.is_count_only) return;
+  for (const std::string& lease_id : table_.list_lease_ids(match)) {
+    has_unstored_end_ |= ledger_.record_rule(lease_id, match, counter->second);
+  }
+}
+
+void RuleSynchronizer::record_lease_without_rule(const std::string& lease_id,
+                                                 const RuleMatch& match) {
+  if (table_.list_lease_ids(match).contains(lease_id)) return;  // It has returned meanwhile.
+  if (table_.find_lease(lease_id) == nullptr) retain_final_drop_count(match);
+  const Rule* rule = find_installed_rule(match);
+  has_unstored_end_ |= ledger_.record_end(lease_id, rule != nullptr ? rule->expiry : loop_.now());
 }
 
 void RuleSynchronizer::store_drop_counters() {
-  if (loop_.now() > start_time_ + kInheritedCounterLifetime) inherited_counters_.clear();
-  CountersByLease counters = inherited_counters_;
-  for (const auto& [match, counter] : drop_counters_) {
-    if (counter.get_total() == 0 || match.is_count_only) continue;
-    for (const std::string& lease_id : table_.list_lease_ids(match)) counters[lease_id] = counter;
-  }
-  if (!store_counters_ || counters == stored_counters_) return;
+  has_unstored_end_ = false;
+  // A router-wide back end counts nothing, and restores no lease.
+  if (!store_counters_ || table_.get_options().is_router_wide) return;
+  wire::StoredDropCounters counters = ledger_.encode_records();
+  if (are_equal(counters, stored_counters_)) return;
   stored_counters_ = std::move(counters);
-  wire::StoredDropCounters message;
-  for (const auto& [lease_id, counter] : stored_counters_) {
-    wire::StoredDropCounters::Counter& stored = (*message.mutable_counters())[lease_id];
-    stored.set_id(counter.id);
-    stored.set_earlier_count(counter.earlier_count);
-    stored.set_listed_count(counter.listed_count);
-  }
-  store_counters_(message);
+  store_counters_(stored_counters_);
 }
 
 uint64_t RuleSynchronizer::get_drop_counter_id(const RuleMatch& match) const {
   const auto counter = drop_counters_.find(match);
-  return counter == drop_counters_.end() ? 0 : counter->second.id;
+  return counter == drop_counters_.end() ? 0 : counter->second->id;
 }
 
 void RuleSynchronizer::restore_leases(const std::vector<Rule>& rules) {
-  for (const Rule& rule : rules) {
+  for (Rule rule : rules) {
+    std::erase_if(rule.annotations, [&](const std::string& annotation) {
+      const auto annotated = parse_annotation(annotation, rule.match);
+      return annotated && ledger_.has_ended(annotated->lease.id, rule.expiry - kMaxExpiryExcess);
+    });
     table_.restore_leases(rule, loop_.now());
-    if (auto counter = take_inherited_counter(rule.match)) {
+    if (const auto counter = ledger_.find_counter(table_.list_lease_ids(rule.match))) {
       const uint64_t count = rule.dropped_packet_count.value_or(0);
       if (count < counter->listed_count) counter->restore_count(count);
-      drop_counters_[rule.match] = *counter;
+      drop_counters_[rule.match] = counter;
+      record_holders(rule.match);
     }
   }
+  for (const auto& [match, count] : data_plane_.get_ended_drop_counts()) {
+    const auto counter = ledger_.find_inherited_counter(match);
+    if (counter && count >= counter->listed_count) counter->record_count(count);
+  }
+  ledger_.end_inherited_leases(loop_.now());
 }
 
 void RuleSynchronizer::handle_listing(const std::vector<Rule>& rules) {
@@ -246,7 +271,7 @@ void RuleSynchronizer::handle_listing(const std::vector<Rule>& rules) {
   record_counts(rules);
   for (Rule rule : rules) {
     if (rule.dropped_packet_count)
-      rule.dropped_packet_count = drop_counters_[rule.match].get_total();
+      rule.dropped_packet_count = get_drop_counter(rule.match).get_total();
     const auto previous = missing_rules.extract(rule.match);
     if (!previous || previous.mapped().dropped_packet_count != rule.dropped_packet_count) {
       updated_matches_.insert(rule.match);
@@ -265,8 +290,9 @@ void RuleSynchronizer::handle_listing(const std::vector<Rule>& rules) {
   has_restored_leases_ = true;
   measure_drop_rates();
   for (auto& [match, counter] : drop_counters_) {
+    record_holders(match);
     if (installed_rules_.contains(match)) continue;
-    counter.record_count(0);
+    counter->record_count(0);
     retain_final_drop_count(match);
   }
   std::erase_if(drop_counters_, [this](const auto& element) {
@@ -292,6 +318,7 @@ void RuleSynchronizer::send_changes() {
   dirty_matches_.merge(table_.update_counting_rules((get_features() & kFeatureCountOnly) != 0));
   // The listing that ends an outage marks every match.
   if (!readiness_) return dirty_matches_.clear();
+  if (has_unstored_end_) store_drop_counters();
   std::vector<std::pair<RuleMatch, std::optional<Rule>>> changes;
   for (const RuleMatch& match : std::exchange(dirty_matches_, {})) {
     if (is_in_flight(match)) continue;  // Its result marks it again.
@@ -325,6 +352,7 @@ void RuleSynchronizer::send_change(const RuleMatch& match, const std::optional<R
     return data_plane_.remove_rule(match, std::move(on_done));
   }
   if (!installed_rules_.contains(match)) start_drop_counter(match);
+  record_holders(match);
   // A router can lose a feature after the lease was granted, by reconnecting as an older version.
   const Result<> support = check_features(get_required_features(*rule), get_features());
   support ? data_plane_.set_rule(*rule, std::move(on_done)) : on_done(support);
@@ -356,12 +384,16 @@ void RuleSynchronizer::handle_result(const RuleMatch& match, const std::optional
     Rule& installed = installed_rules_[match] = *rule;
     if (!previous) {
       const auto counter = drop_counters_.find(match);
-      drop_rates_[match] = {counter == drop_counters_.end() ? 0 : counter->second.earlier_count,
+      drop_rates_[match] = {counter == drop_counters_.end() ? 0 : counter->second->earlier_count,
                             loop_.now()};
     }
     if (previous) installed.dropped_packet_count = previous.mapped().dropped_packet_count;
+    if (const uint64_t count = get_drop_counter(match).get_total(); !previous && count > 0) {
+      installed.dropped_packet_count = count;
+    }
   } else {
     drop_counters_.erase(match);
+    has_unstored_end_ = true;  // With the final count.
   }
   on_event_();
 }

@@ -9,6 +9,7 @@
 
 #include "common/event_loop.h"
 #include "dataplane/data_plane.h"
+#include "enforcer/drop_ledger.h"
 #include "lease/lease_table.h"
 
 namespace bifrost {
@@ -21,15 +22,19 @@ class RuleSynchronizer {
   RuleSynchronizer(EventLoop& loop, DataPlane& data_plane, LeaseTable& table,
                    std::function<void()> on_event);
 
-  // A router's restart resets its counters. `store` runs after each listing that changed a count.
+  // A router's restart resets its counters. `store` runs after each listing that changed a count,
+  // and when a lease ends or returns.
   void attach_counter_storage(const wire::StoredDropCounters& stored, StoreFunction store);
 
   void mark_dirty(const RuleMatch& match) { dirty_matches_.insert(match); }
   void send_changes();
   // Returns the matches whose installed rule or error has changed since the last call.
   std::set<RuleMatch> take_updated_matches() { return std::exchange(updated_matches_, {}); }
-  // Makes the latest count of a rule without leases its final one, until a listing raises it.
-  void retain_final_drop_count(const RuleMatch& match);
+  // For a lease that has ended, or is live without a rule.
+  void record_lease_without_rule(const std::string& lease_id, const RuleMatch& match);
+  std::map<std::string, uint64_t> list_inherited_drop_counts() const {
+    return ledger_.list_inherited_counts();
+  }
   // Returns, once, what a rule had dropped just before its removal.
   std::optional<uint64_t> take_final_drop_count(const RuleMatch& match);
   // See wire::LeaseStatus. It is unknown for an earlier process's rule that has no stored count.
@@ -61,27 +66,17 @@ class RuleSynchronizer {
     std::optional<double> pps;
   };
 
-  // Continues a rule's count when the data plane loses the rule or resets its counter.
-  struct DropCounter {
-    uint64_t id = 0;
-    uint64_t earlier_count = 0;
-    uint64_t listed_count = 0;
-
-    uint64_t get_total() const { return earlier_count + listed_count; }
-    void record_count(uint64_t count);
-    // For a counter from a saved ruleset, whose drops the total includes.
-    void restore_count(uint64_t count);
-    bool operator==(const DropCounter&) const = default;
-  };
-  using CountersByLease = std::map<std::string, DropCounter>;
-
-  std::optional<DropCounter> take_inherited_counter(const RuleMatch& match);
+  DropCounter& get_drop_counter(const RuleMatch& match);
   void start_drop_counter(const RuleMatch& match);
+  void record_holders(const RuleMatch& match);
+  // Makes the latest count of a rule without leases its final one, until a listing raises it.
+  void retain_final_drop_count(const RuleMatch& match);
   void store_drop_counters();
   void measure_drop_rates();
   void handle_availability(const Result<>& availability);
   void request_listing();
   void schedule_listing();
+  void schedule_expiry_count();
   void read_final_drop_counts();
   void record_counts(const std::vector<Rule>& rules);
   void restore_leases(const std::vector<Rule>& rules);
@@ -102,15 +97,16 @@ class RuleSynchronizer {
   std::set<RuleMatch> dirty_matches_;
   std::set<RuleMatch> in_flight_matches_;
   std::set<RuleMatch> updated_matches_;
-  std::map<RuleMatch, DropCounter> drop_counters_;
-  CountersByLease inherited_counters_;  // Of the previous process's leases that have no rule yet.
-  TimePoint start_time_ = loop_.now();
-  CountersByLease stored_counters_;
+  std::map<RuleMatch, DropLedger::Counter> drop_counters_;
+  DropLedger ledger_;
+  bool has_unstored_end_ = false;
+  wire::StoredDropCounters stored_counters_;
   StoreFunction store_counters_;
   uint64_t last_counter_id_ = loop_.wall_now().time_since_epoch().count();  // Differs by process.
   std::map<RuleMatch, uint64_t> final_drop_counts_;
   TimePoint next_final_count_time_ = TimePoint::min();
   Timer listing_timer_;
+  Timer expiry_count_timer_;
   std::optional<Timer> retry_timer_;
 };
 

@@ -34,6 +34,7 @@ TEST_F(ReloadTest, LowerMaxRulesEndsTheExcessLeases) {
 
 TEST_F(ReloadTest, AuditLogHasTheDropsOfARuleWhoseLeaseRemains) {
   start_member();
+  uint64_t total_count = 0;
   for (const auto mode : {wire::POLICY_MODE_MANUAL, wire::POLICY_MODE_DRY_RUN}) {
     policy_.defaults.mode = wire::POLICY_MODE_AUTOMATIC;
     reload_policy();
@@ -45,7 +46,8 @@ TEST_F(ReloadTest, AuditLogHasTheDropsOfARuleWhoseLeaseRemains) {
     reload_policy();
     const wire::LeaseStatus& record = replicas_[0].log.events.back().lease().leases(0);
     EXPECT_FALSE(has_rule(record.state()));
-    EXPECT_EQ(record.dropped_packet_count(), 150);
+    total_count += 150;
+    EXPECT_EQ(record.dropped_packet_count(), total_count);
   }
 }
 

@@ -691,7 +691,8 @@ TEST_F(RevocationTest, FinalDropCountThatReachesNoManagerIsRecordedAfterReconnec
   EXPECT_EQ(replicas_[0].log.events.size(), event_count);
 }
 
-TEST_F(RevocationTest, KnownIssueDropsBeforeARouterRestartAreLost) {
+// The restart destroys the only copy of the 50 drops since the last listing.
+TEST_F(RevocationTest, DropTotalIsALowerBoundAfterARouterRestart) {
   start_member();
   place_order(make_order());
   router_.get_rules().begin()->second.dropped_packet_count = 100;
@@ -702,7 +703,7 @@ TEST_F(RevocationTest, KnownIssueDropsBeforeARouterRestartAreLost) {
   router_.get_rules().begin()->second.dropped_packet_count = 10;
   loop_.run_for(6s);
   const uint64_t drop_count = fetch_leases().first.at(0).dropped_packet_count();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 160), "Which is: 110\n");
+  EXPECT_EQ(drop_count, 110);
 }
 
 TEST_F(RevocationTest, LeaseThatExpiresWithoutManagersKeepsItsDrops) {
@@ -784,7 +785,9 @@ TEST_F(RouterRebootTest, CountContinuesWhenTheLeaseReturns) {
 
   place_order(make_withdrawal(lease));
   loop_.run_for(1s);
-  EXPECT_NE(place_order(make_order()).drop_counter_id(), counter_id);
+  const wire::LeaseStatus returned = place_order(make_order());
+  EXPECT_EQ(returned.drop_counter_id(), counter_id);
+  EXPECT_EQ(returned.dropped_packet_count(), 1030);
 }
 
 TEST_F(RouterRebootTest, DropsOfASavedRulesetCountOnce) {
@@ -808,8 +811,9 @@ TEST_F(RouterRebootTest, RecordHasTheCountOfALeaseThatDoesNotReturn) {
   EXPECT_EQ(restarted_log_.events.at(0).lease().leases(0).dropped_packet_count(), 1000);
 }
 
-TEST_F(RevocationTest, FinalDropCountDoesNotApplyToALaterRuleOfTheLease) {
+TEST_F(RevocationTest, FinalDropCountIncludesEachRuleOfTheLeaseOnce) {
   start_member();
+  uint64_t total_count = 0;
   for (const uint64_t drop_count : {400, 30}) {
     const wire::LeaseStatus lease = place_order(make_order());
     const wire::Order withdrawal = make_withdrawal(lease);
@@ -819,7 +823,8 @@ TEST_F(RevocationTest, FinalDropCountDoesNotApplyToALaterRuleOfTheLease) {
     reconnect_manager(0);
     reconnect_manager(1);
     loop_.run_for(10s);
-    EXPECT_EQ(get_last_record(0).dropped_packet_count(), drop_count);
+    total_count += drop_count;
+    EXPECT_EQ(get_last_record(0).dropped_packet_count(), total_count);
   }
 }
 

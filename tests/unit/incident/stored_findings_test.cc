@@ -61,7 +61,7 @@ TEST_F(StoredFindingsTest, OpenIncidentKeepsEndedFloodOverRestartOfAllReplicas) 
   EXPECT_THAT(get_view().findings.limits(), testing::IsEmpty());
 }
 
-TEST_F(StoredFindingsTest, KnownIssueVictimLacksTheLastDropsOfAnExpiredRule) {
+TEST_F(StoredFindingsTest, VictimGetsTheLastDropsOfAnExpiredRule) {
   run_for(6s);
   kill_managers('c');
   run_for(62s);
@@ -70,8 +70,8 @@ TEST_F(StoredFindingsTest, KnownIssueVictimLacksTheLastDropsOfAnExpiredRule) {
   run_for(15s);
   ASSERT_EQ(get_limited_links(), Names{"c-edge"});
   const auto missing_count = static_cast<double>(flood_->dropped_count - get_drop_count());
-  ASSERT_LT(missing_count, expired_rule_drop_count + 7 * kFloodPps);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(missing_count, 7 * kFloodPps), "missing_count");
+  ASSERT_GT(expired_rule_drop_count, 40 * kFloodPps);
+  EXPECT_LT(missing_count, 7 * kFloodPps);
 }
 
 TEST_F(StoredFindingsTest, FirstNameOutlastsACrashWithinASecond) {
