@@ -9,11 +9,11 @@
 #include "app/enforcer_config.h"
 #include "app/enforcer_register_storage.h"
 #include "app/node_runtime.h"
-#include "app/previous_nftables_table.h"
-#include "app/previous_xdp_programs.h"
+#include "app/previous_data_plane.h"
 #include "dataplane/nftables_data_plane.h"
 #include "dataplane/socket_data_plane.h"
 #include "dataplane/xdp_data_plane.h"
+#include "digest/file_system.h"
 #include "enforcer/enforcer_service.h"
 #include "roster/roster_relay.h"
 #include "store/register_replica.h"
@@ -43,24 +43,13 @@ std::unique_ptr<DataPlane> create_data_plane(AsioLoop& loop, const XdpConfig& co
 }  // namespace
 
 Result<> run_enforcer(const std::filesystem::path& config_path) {
-  BIFROST_ASSIGN(const EnforcerConfig config,
-                 read_toml_file(config_path).and_then(read_enforcer_config));
+  BIFROST_ASSIGN(EnforcerConfig config, read_toml_file(config_path).and_then(read_enforcer_config));
   BIFROST_ASSIGN(const auto runtime, NodeRuntime::create(config.node));
   AsioLoop& loop = runtime->get_loop();
-  const auto* nftables = std::get_if<NftablesConfig>(&config.data_plane);
-  if (const Result<> result = delete_previous_nftables_table(
-          config.node.data_directory, nftables != nullptr ? nftables->table : "");
-      !result) {
-    spdlog::warn("rules of a previous nftables table may last until they expire: {}",
-                 result.error().message);
+  if (auto* nftables = std::get_if<NftablesConfig>(&config.data_plane)) {
+    BIFROST_ASSIGN(nftables->boot_id, read_boot_id());
   }
-  const auto* xdp = std::get_if<XdpConfig>(&config.data_plane);
-  if (const Result<> result = detach_previous_xdp_programs(
-          config.node.data_directory, xdp != nullptr ? xdp->pin_directory : "");
-      !result) {
-    spdlog::warn("rules of a previous XDP program may last until they expire: {}",
-                 result.error().message);
-  }
+  PreviousDataPlane previous_data_plane(loop, config);
   const std::unique_ptr<DataPlane> data_plane = std::visit(
       [&](const auto& settings) { return create_data_plane(loop, settings); }, config.data_plane);
   DecisionFile decision_file(config.node.data_directory / "decisions");

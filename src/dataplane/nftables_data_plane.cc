@@ -67,10 +67,24 @@ void NftablesDataPlane::start_next_operations() {
   operations_.front().on_listing ? start_listing() : start_changes();
 }
 
+// Returns true if the link's ingress devices have changed.
+bool NftablesDataPlane::select_inbound_hook(const LinkId& link, const RoutedInterface& interface,
+                                            const InterfaceStack& stack,
+                                            const std::set<std::string>& flowtable_interfaces) {
+  const InboundHook hook = choose_inbound_hook(interface, stack, flowtable_interfaces);
+  if (!hook.bypass.empty()) {
+    inbound_bypasses_[link] =
+        fmt::format("{} bypass the inbound rules of interface {}", hook.bypass, interface.name);
+  }
+  const auto previous = config_.ingress_devices.extract(link);
+  if (!hook.ingress_devices.empty()) config_.ingress_devices[link] = hook.ingress_devices;
+  return previous ? previous.mapped() != hook.ingress_devices : !hook.ingress_devices.empty();
+}
+
 // Updates the names in config_, and returns the links whose rules no longer match their packets.
 std::set<LinkDirection> NftablesDataPlane::resolve_interfaces() {
   std::set<LinkDirection> stale_links;
-  auto children = list_child_interfaces();
+  auto stacks = list_interface_stacks();
   std::map<LinkId, Result<RoutedInterface>> current_interfaces;
   std::set<std::string> link_interface_names;
   for (const auto& [link, configured_name] : configured_interfaces_) {
@@ -85,12 +99,6 @@ std::set<LinkDirection> NftablesDataPlane::resolve_interfaces() {
   const auto flowtable_interfaces = list_flowtable_interfaces().value_or(std::set<std::string>());
   inbound_bypasses_.clear();
   for (const auto& [link, interface] : current_interfaces) {
-    if (const auto packets =
-            interface ? find_prerouting_bypass(*interface, flowtable_interfaces) : "";
-        !packets.empty()) {
-      inbound_bypasses_[link] =
-          fmt::format("{} bypass the inbound rules of interface {}", packets, interface->name);
-    }
     std::string& name = config_.interfaces.at(link);
     const bool is_renamed = interface && interfaces_.contains(link) && interface->name != name;
     // Some kernels keep the egress chain of a deleted interface and do not attach it to a new one
@@ -100,8 +108,14 @@ std::set<LinkDirection> NftablesDataPlane::resolve_interfaces() {
     if (!interface || is_renamed) stale_links.insert({link, wire::DIRECTION_IN});
     if (!interface || is_renamed || is_recreated) stale_links.insert({link, wire::DIRECTION_OUT});
     if (interface) name = interface->name;
-    if (interface && children) {
-      std::set<std::string>& names = (*children)[interface->index];
+    if (interface && stacks) {
+      InterfaceStack stack = (*stacks)[interface->index];
+      stack.is_shared |= std::ranges::any_of(stack.children, is_link_interface);
+      if (select_inbound_hook(link, *interface, stack, flowtable_interfaces) &&
+          interfaces_.contains(link)) {
+        stale_links.insert({link, wire::DIRECTION_IN});
+      }
+      std::set<std::string>& names = stack.children;
       std::erase_if(names, is_link_interface);  // Only that link's own leases may limit it.
       const auto previous_names = std::exchange(config_.child_interfaces[link], names);
       if (interfaces_.contains(link) && (!std::ranges::includes(previous_names, names) ||
@@ -175,8 +189,9 @@ void NftablesDataPlane::start_listing() {
 // table come from a saved ruleset.
 void NftablesDataPlane::update_counter_states(const NftablesListing& listing) {
   const auto previous_handles = std::exchange(table_handles_, listing.table_handles);
-  ended_drop_counts_ =
-      previous_handles == table_handles_ ? listing.ended_drop_counts : DropCounts();
+  ended_drop_counts_ = previous_handles.empty() || previous_handles == table_handles_
+                           ? listing.ended_drop_counts
+                           : DropCounts();
   for (auto& [match, entry] : rules_) {
     const auto previous = previous_handles.find(get_nftables_table(config_, entry));
     entry.rule.is_counter_restored = previous != previous_handles.end() &&

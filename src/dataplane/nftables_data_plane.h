@@ -50,6 +50,9 @@ class NftablesDataPlane final : public DataPlane {
   void create_table();
   void enqueue_operation(Operation operation);
   void start_next_operations();
+  bool select_inbound_hook(const LinkId& link, const RoutedInterface& interface,
+                           const InterfaceStack& stack,
+                           const std::set<std::string>& flowtable_interfaces);
   std::set<LinkDirection> resolve_interfaces();
   Result<> check_interface(const LinkId& link) const;
   void start_listing();

@@ -23,6 +23,8 @@ constexpr BitRate kMaxNftablesBitRate{1.4e11};
 
 // The gate's element "/N" stores field N. No interface has a slash in its name. A rule that needs
 // any feature also has elements "/xN", which hold a serialized wire::Limit in hexadecimal.
+// "/t0" and "/t1" hold the boot and the absolute expiry, because loading a saved ruleset starts its
+// timeouts again.
 enum Field : size_t {
   kLink,
   kDirection,
@@ -34,6 +36,10 @@ enum Field : size_t {
   kRate,
   kFirstAnnotation,
 };
+
+std::string format_boot_id(const NftablesConfig& config) {
+  return "boot " + config.boot_id.substr(0, config.boot_id.find('\n'));
+}
 
 std::vector<std::string> format_fields(const Rule& rule) {
   const TrafficFilter& filter = rule.match.filter;
@@ -130,6 +136,7 @@ Result<json> run_list_command(const NftablesRunner& run_script, const std::strin
   return make_error(ErrorCode::kCorrupt, "malformed nftables listing");
 }
 
+// A rule that has ended gets the expiry TimePoint::min().
 Result<Rule> parse_gate(const NftablesConfig& config, const json& entries, TimePoint now) {
   std::map<std::string, const json*> elements;
   for (const json& entry : entries) {
@@ -148,12 +155,20 @@ Result<Rule> parse_gate(const NftablesConfig& config, const json& entries, TimeP
   BIFROST_ASSIGN(Rule rule, parse_fields(take_comments("/")));
   BIFROST_TRY(parse_extension(take_comments("/x"), rule));
   const auto interface = config.interfaces.find(rule.match.link);
-  if (interface == config.interfaces.end() || !elements.contains(interface->second)) {
-    return make_input_error("the gate lacks its link's interface");
+  if (interface == config.interfaces.end()) return make_input_error("the gate's link is unknown");
+  const auto element = elements.find(interface->second);
+  const uint64_t remaining_s =
+      element == elements.end() ? 0 : get_unsigned(*element->second, "expires");
+  rule.expiry = now + std::chrono::seconds(std::min<uint64_t>(remaining_s, kMaxRuleLifetime / 1s));
+  if (const auto deadline = take_comments("/t"); deadline.size() == 2) {
+    if (deadline[0] != format_boot_id(config))
+      return make_input_error("the gate predates a reboot");
+    const TimePoint expiry(
+        std::chrono::milliseconds(parse_unsigned(deadline[1], UINT64_MAX >> 22).value_or(0)));
+    if (expiry <= now) rule.expiry = TimePoint::min();
+    rule.expiry = std::min(rule.expiry, expiry);
   }
-  rule.expiry =
-      now + std::chrono::seconds(std::min<uint64_t>(
-                get_unsigned(*elements[interface->second], "expires"), kMaxRuleLifetime / 1s));
+  if (element == elements.end()) rule.expiry = TimePoint::min();
   return rule;
 }
 
@@ -169,27 +184,28 @@ bool has_reference(const NftablesTables& tables, const NftablesObject& chain,
 
 bool is_in_force(const NftablesConfig& config, const NftablesTables& tables,
                  const NftablesRule& entry) {
-  const NftablesObject base = get_base_chain(config, entry);
-  const std::string& interface = config.interfaces.at(entry.rule.match.link);
-  if (const auto keys = tables.gate_keys.find({"set", base.table, entry.gate});
-      keys != tables.gate_keys.end() && !keys->second.contains(interface)) {
-    return false;
-  }
-  // Some kernels keep the egress chain of a deleted interface, without its hook.
-  if (const auto device = tables.devices.find(base);
-      entry.rule.match.direction == wire::DIRECTION_OUT && !entry.is_legacy_outbound &&
-      (device == tables.devices.end() || device->second != interface)) {
+  const std::string table = get_nftables_table(config, entry);
+  if (const auto keys = tables.gate_keys.find({"set", table, entry.gate});
+      keys != tables.gate_keys.end() &&
+      !keys->second.contains(config.interfaces.at(entry.rule.match.link))) {
     return false;
   }
   const std::string chain = entry.get_object_name("rule");
-  const NftablesObject limit{"chain", base.table, entry.get_object_name("limit")};
+  for (const auto& [base, device] : list_base_chains(config, entry)) {
+    // Some kernels keep the chain of a deleted interface, without its hook.
+    const auto listed = tables.devices.find(base);
+    if (!has_reference(tables, base, chain) ||
+        (listed == tables.devices.end() ? "" : listed->second) != device) {
+      return false;
+    }
+  }
+  const NftablesObject limit{"chain", table, entry.get_object_name("limit")};
   NftablesObjects required = list_rule_objects(config, entry);
   // A rule of release 0.3.0 has its limit in its first chain.
   if (!tables.objects.contains(limit)) required.erase(limit);
   return std::ranges::all_of(required,
                              [&](const auto& object) { return tables.objects.contains(object); }) &&
-         has_reference(tables, base, chain) &&
-         has_reference(tables, {"chain", base.table, chain}, entry.gate) &&
+         has_reference(tables, {"chain", table, chain}, entry.gate) &&
          (!tables.objects.contains(limit) || has_reference(tables, limit, chain));
 }
 
@@ -237,11 +253,18 @@ Result<std::string> build_gate_script(const NftablesConfig& config, const Nftabl
   if (entry.rule.bit_rate > kMaxNftablesBitRate) {
     return make_input_error("nftables cannot limit to more than {} bit/s", kMaxNftablesBitRate.bps);
   }
-  std::string elements = fmt::format("\"{}\"", interface->second);
-  if (config.child_interfaces.contains(interface->first)) {
-    for (const std::string& name : config.child_interfaces.at(interface->first))
-      elements += fmt::format(", \"{}\"", name);
+  std::set<std::string> names = {interface->second};
+  for (const auto* related : {&config.child_interfaces, &config.ingress_devices}) {
+    const auto link_names = related->find(interface->first);
+    if (link_names != related->end())
+      names.insert(link_names->second.begin(), link_names->second.end());
   }
+  std::string elements;
+  for (const std::string& name : names) {
+    elements += fmt::format("\"{}\" timeout {}ms, ", name, to_milliseconds(timeout));
+  }
+  elements += fmt::format(R"("/t0" comment "{}", "/t1" comment "{}")", format_boot_id(config),
+                          to_milliseconds(entry.rule.expiry.time_since_epoch()));
   for (size_t index = 0; const std::string& field : format_fields(entry.rule)) {
     if (!is_nftables_literal(field, "._+-:/ ", kMaxAnnotationLength)) {
       return make_input_error("cannot store {} in a comment", quote_text(field));
@@ -251,9 +274,8 @@ Result<std::string> build_gate_script(const NftablesConfig& config, const Nftabl
   for (size_t index = 0; const std::string& chunk : format_extension(entry.rule)) {
     elements += fmt::format(", \"/x{}\" comment \"{}\"", index++, chunk);
   }
-  return fmt::format("add set {} {} {{ type ifname; timeout {}ms; elements = {{ {} }}; }}\n",
-                     get_nftables_table(config, entry.rule.match.direction), entry.gate,
-                     to_milliseconds(timeout), elements);
+  return fmt::format("add set {} {} {{ type ifname; flags timeout; elements = {{ {} }}; }}\n",
+                     get_nftables_table(config, entry.rule.match.direction), entry.gate, elements);
 }
 
 Result<NftablesListing> build_nftables_listing(const NftablesConfig& config,
@@ -264,21 +286,23 @@ Result<NftablesListing> build_nftables_listing(const NftablesConfig& config,
   BIFROST_ASSIGN(std::vector<NftablesRule> entries,
                  read_unknown_gates(config, run_script, contents, known, now));
   for (const auto& [match, entry] : known) {
-    if (entry.rule.expiry > now) entries.push_back(entry);
+    entries.push_back(entry);
+    if (entry.rule.expiry <= now) entries.back().rule.expiry = TimePoint::min();
   }
   NftablesListing listing;
   for (NftablesRule& entry : entries) {
-    if (!is_in_force(config, contents, entry)) continue;
     const RuleMatch match = entry.rule.match;
-    if (stale_links.contains({match.link, match.direction})) continue;
-    entry.rule.dropped_packet_count = contents.packet_counts.at(get_counter_object(config, entry));
+    const auto count = contents.packet_counts.find(get_counter_object(config, entry));
+    if (count == contents.packet_counts.end()) continue;
+    if (entry.rule.expiry == TimePoint::min() || !is_in_force(config, contents, entry) ||
+        stale_links.contains({match.link, match.direction})) {
+      listing.ended_drop_counts[match] = count->second;
+      continue;
+    }
+    entry.rule.dropped_packet_count = count->second;
     listing.rules.try_emplace(match, std::move(entry));
   }
-  for (const auto& [match, entry] : known) {
-    const auto count = contents.packet_counts.find(get_counter_object(config, entry));
-    if (count == contents.packet_counts.end() || listing.rules.contains(match)) continue;
-    listing.ended_drop_counts[match] = count->second;
-  }
+  for (const auto& [match, entry] : listing.rules) listing.ended_drop_counts.erase(match);
   listing.table_handles = contents.handles;
   listing.cleanup_script = build_cleanup_script(config, listing.rules, contents.objects);
   return listing;

@@ -14,7 +14,7 @@ using NftablesRunner = std::function<Result<std::string>(const std::string& scri
 struct NftablesListing {
   NftablesRules rules;           // Those that are in force.
   std::string cleanup_script;    // Deletes the objects of all others; empty if there are none.
-  DropCounts ended_drop_counts;  // Of the known rules that are not in force.
+  DropCounts ended_drop_counts;  // Of the rules that are no longer in force.
   std::map<std::string, uint64_t> table_handles;
 };
 

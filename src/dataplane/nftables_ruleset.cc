@@ -75,6 +75,14 @@ std::string build_rule_script(const NftablesConfig& config, const NftablesRule& 
   return script + build_chain_script(table, chain, build_match_statements(entry));
 }
 
+// An inbound hook precedes flowtables, defragmentation (-400) and connection tracking (-200).
+std::string format_hook(Direction direction, const std::string& device) {
+  if (direction == wire::DIRECTION_OUT)
+    return fmt::format("egress device \"{}\" priority 450", device);
+  if (device.empty()) return "prerouting priority -450";
+  return fmt::format("ingress device \"{}\" priority -30000", device);
+}
+
 std::string build_jump_script(const NftablesConfig& config, const NftablesRules& rules,
                               const NftablesObjects& existing) {
   std::vector<const NftablesRule*> entries;
@@ -87,22 +95,18 @@ std::string build_jump_script(const NftablesConfig& config, const NftablesRules&
   NftablesObjects base_chains;
   for (const NftablesRule* entry : entries) {
     const RuleMatch& match = entry->rule.match;
-    const NftablesObject base = get_base_chain(config, *entry);
-    const std::string name = fmt::format("{} {}", base.table, base.name);
-    if (base_chains.insert(base).second) {
-      // Priority -450 precedes defragmentation (-400) and connection tracking (-200).
-      const std::string hook =
-          match.direction == wire::DIRECTION_IN
-              ? "prerouting priority -450"
-              : fmt::format("egress device \"{}\" priority 450", config.interfaces.at(match.link));
-      script += existing.contains(base)
-                    ? fmt::format("flush chain {}\n", name)
-                    : fmt::format("add chain {} {{ type filter hook {}; }}\n", name, hook);
+    for (const auto& [base, device] : list_base_chains(config, *entry)) {
+      const std::string name = fmt::format("{} {}", base.table, base.name);
+      if (base_chains.insert(base).second) {
+        script += existing.contains(base) ? fmt::format("flush chain {}\n", name)
+                                          : fmt::format("add chain {} {{ type filter hook {}; }}\n",
+                                                        name, format_hook(match.direction, device));
+      }
+      const Prefix& destination = match.filter.destination;
+      script += fmt::format("add rule {0} {1} daddr {2} jump {3} comment \"{3}\"\n", name,
+                            destination.address.is_ipv6 ? "ip6" : "ip", destination,
+                            entry->get_object_name("rule"));
     }
-    const Prefix& destination = match.filter.destination;
-    script += fmt::format("add rule {0} {1} daddr {2} jump {3} comment \"{3}\"\n", name,
-                          destination.address.is_ipv6 ? "ip6" : "ip", destination,
-                          entry->get_object_name("rule"));
   }
   return script;
 }
@@ -163,21 +167,32 @@ std::string get_nftables_table(const NftablesConfig& config, const NftablesRule&
       config, entry.is_legacy_outbound ? wire::DIRECTION_IN : entry.rule.match.direction);
 }
 
-NftablesObject get_base_chain(const NftablesConfig& config, const NftablesRule& entry) {
-  if (entry.is_legacy_outbound) return {"chain", get_nftables_table(config, entry), "outbound"};
+std::map<NftablesObject, std::string> list_base_chains(const NftablesConfig& config,
+                                                       const NftablesRule& entry) {
   const RuleMatch& match = entry.rule.match;
-  return {"chain", get_nftables_table(config, match.direction),
-          match.direction == wire::DIRECTION_IN ? "inbound"
-                                                : "outbound_" + config.interfaces.at(match.link)};
+  std::map<NftablesObject, std::string> chains;
+  const auto add_chain = [&](const std::string& name, const std::string& device) {
+    chains[{"chain", get_nftables_table(config, entry),
+            device.empty() ? name : name + "_" + device}] = device;
+  };
+  if (match.direction == wire::DIRECTION_OUT) {
+    add_chain("outbound", entry.is_legacy_outbound ? "" : config.interfaces.at(match.link));
+  } else if (config.ingress_devices.contains(match.link)) {
+    for (const std::string& device : config.ingress_devices.at(match.link))
+      add_chain("inbound", device);
+  } else {
+    add_chain("inbound", "");
+  }
+  return chains;
 }
 
 NftablesObjects list_rule_objects(const NftablesConfig& config, const NftablesRule& entry) {
   const std::string table = get_nftables_table(config, entry);
-  NftablesObjects objects = {get_base_chain(config, entry),
-                             {"chain", table, entry.get_object_name("rule")},
+  NftablesObjects objects = {{"chain", table, entry.get_object_name("rule")},
                              {"chain", table, entry.get_object_name("limit")},
                              {"counter", table, entry.get_object_name("rule")},
                              {"set", table, entry.gate}};
+  for (const auto& [chain, device] : list_base_chains(config, entry)) objects.insert(chain);
   if (has_class(entry.rule, kFeatureVerifiedClass)) {
     objects.insert({"set", table, entry.get_object_name("verified")});
   }

@@ -3,8 +3,8 @@
 // fragments once connection tracking reassembles them. Each rule has:
 //
 //   - a chain rule_ID with the match, to which a base chain jumps, and a counter of that name;
-//   - a gate: a set whose elements time out. One element is the interface, without which the rule
-//     matches no packet. The comments of the others store the rule and its annotations;
+//   - a gate: a set of interfaces that time out, without which the rule matches no packet. The
+//     comments of its other elements, which stay, store the rule and its annotations;
 //   - a chain limit_ID with the token buckets, which only the match leads to;
 //   - with classes, the sets verified_ID, seen_ID and recent_ID.
 //
@@ -30,6 +30,10 @@ struct NftablesConfig {
   uint32_t max_tracked_syns = 1'000'000;  // For each rule with a retransmitted class.
   // No setting: the macvlan and ipvlan interfaces on each link's, which a gate also holds.
   std::map<LinkId, std::set<std::string>> child_interfaces;
+  // No setting: where a link's inbound packets can bypass the prerouting hook, the devices whose
+  // ingress hooks replace it.
+  std::map<LinkId, std::set<std::string>> ingress_devices;
+  std::string boot_id;  // No setting: tells a ruleset that was saved before a reboot.
 };
 
 struct NftablesRule {
@@ -67,7 +71,9 @@ std::string get_nftables_family(Direction direction);
 std::string get_nftables_table(const NftablesConfig& config, Direction direction);
 std::string get_nftables_table(const NftablesConfig& config, const NftablesRule& entry);
 // These two require that the rule's link has an interface.
-NftablesObject get_base_chain(const NftablesConfig& config, const NftablesRule& entry);
+// The first gives each chain's device, or "" for a hook without one.
+std::map<NftablesObject, std::string> list_base_chains(const NftablesConfig& config,
+                                                       const NftablesRule& entry);
 NftablesObjects list_rule_objects(const NftablesConfig& config, const NftablesRule& entry);
 
 // Each script is one transaction.

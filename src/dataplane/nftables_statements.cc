@@ -12,8 +12,8 @@ namespace {
 // A set, because nftables 1.0.6 wrongly merges != comparisons of adjacent header fields into one.
 constexpr std::string_view kIpv6ExtensionHeaders = "{ 0, 43, 44, 60 }";
 
-constexpr int kMaxPayloadOffset = 255;  // Older kernels reject a larger one.
-constexpr int kMaxShortExtensionSize = 128;
+constexpr int kMaxPayloadOffset = 255;   // Older kernels reject a larger one.
+constexpr int kMaxListedSizeField = 31;  // An extension header of 256 bytes.
 
 std::string_view get_ip_header_name(const TrafficFilter& filter) {
   return filter.destination.address.is_ipv6 ? "ip6" : "ip";
@@ -31,19 +31,25 @@ std::string format_port_condition(std::string_view field, const FieldSet& ports)
   return ports.empty() ? "" : fmt::format(" th {} {{ {} }}", field, fmt::join(ranges, ", "));
 }
 
-// nftables cannot subtract the size of IPv6 extension headers. A packet that has them is exempt
-// only if its length is certainly outside `lengths`, so that adding them does not evade the limit.
+// nftables cannot subtract, so a set lists the payload lengths for each size of one extension
+// header. Behind several, a packet is exempt only if its length is certainly outside `lengths`, so
+// that adding them does not evade the limit.
 void add_extension_length_exemptions(FieldRange lengths, std::vector<std::string>& exemptions) {
   if (lengths.min > 0) exemptions.push_back(fmt::format("ip6 length < {}", lengths.min));
   if (lengths.max <= kMaxPayloadOffset) {
     // Holds if the upper layer has a byte at this offset.
     exemptions.push_back(fmt::format("exthdr frag missing @th,{},8 <= 255", 8 * lengths.max));
-  } else if (lengths.max + kMaxShortExtensionSize < UINT16_MAX) {
-    for (const auto& [protocol, name] : {std::pair(0, "hbh"), {43, "rt"}, {60, "dst"}}) {
-      exemptions.push_back(fmt::format(
-          "ip6 nexthdr {0} {1} hdrlength < {2} {1} nexthdr != {3} ip6 length > {4}", protocol, name,
-          kMaxShortExtensionSize / 8, kIpv6ExtensionHeaders, lengths.max + kMaxShortExtensionSize));
-    }
+  }
+  std::vector<std::string> elements;
+  for (int size_field = 0; size_field <= kMaxListedSizeField; ++size_field) {
+    elements.push_back(
+        fmt::format("{} . {}", size_field, format_nftables_range(lengths, 8 * (size_field + 1))));
+  }
+  for (const auto& [protocol, name] : {std::pair(0, "hbh"), {43, "rt"}, {60, "dst"}}) {
+    exemptions.push_back(fmt::format(
+        "ip6 nexthdr {0} {1} nexthdr != {2} {1} hdrlength <= {3} {1} hdrlength . ip6 length != {{ "
+        "{4} }}",
+        protocol, name, kIpv6ExtensionHeaders, kMaxListedSizeField, fmt::join(elements, ", ")));
   }
 }
 

@@ -7,6 +7,8 @@
 #include <net/if.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "common/files.h"
@@ -17,6 +19,7 @@ namespace bifrost {
 namespace {
 
 constexpr size_t kAttributesOffset = sizeof(nlmsghdr) + sizeof(ifinfomsg);
+constexpr uint16_t kDevicePrefixAttribute = 2;  // NFTA_DEVICE_PREFIX of Linux 6.17.
 
 // Returns the payload of the attribute `type`, which is empty if `attributes` has none.
 std::string_view find_attribute(std::string_view attributes, uint16_t type) {
@@ -34,6 +37,13 @@ std::string_view find_attribute(std::string_view attributes, uint16_t type) {
 std::string_view find_text_attribute(std::string_view attributes, uint16_t type) {
   const std::string_view text = find_attribute(attributes, type);
   return text.substr(0, text.find('\0'));
+}
+
+// Returns 0 if `attributes` has none.
+uint32_t find_index_attribute(std::string_view attributes, uint16_t type) {
+  uint32_t index = 0;
+  find_attribute(attributes, type).copy(reinterpret_cast<char*>(&index), sizeof(index));
+  return index;
 }
 
 std::string_view find_link_kind(std::string_view attributes) {
@@ -92,16 +102,36 @@ Result<RoutedInterface> find_routed_interface(const std::string& name) {
       find_link_kind(std::string_view(reply).substr(kAttributesOffset)) == "bridge"};
 }
 
-std::string find_prerouting_bypass(const RoutedInterface& interface,
-                                   const std::set<std::string>& flowtable_interfaces) {
+InboundHook choose_inbound_hook(const RoutedInterface& interface, const InterfaceStack& stack,
+                                const std::set<std::string>& flowtable_interfaces) {
+  const auto is_offloaded = [&](const std::string& name) {
+    return !name.empty() &&
+           std::ranges::any_of(flowtable_interfaces, [&](std::string_view pattern) {
+             return pattern.ends_with('*') ? name.starts_with(pattern.substr(0, pattern.size() - 1))
+                                           : name == pattern;
+           });
+  };
+  constexpr const char* kOffloadedFlows = "flows that are offloaded to a flowtable";
+  const std::set<std::string> devices =
+      interface.is_bridge ? stack.ports : std::set{interface.name};
+  InboundHook hook;
   if (interface.is_bridge && !(is_sysctl_enabled("bridge/bridge-nf-call-iptables") &&
                                is_sysctl_enabled("bridge/bridge-nf-call-ip6tables"))) {
-    return "bridged packets";
+    hook.bypass = "bridged packets";
+  } else if (is_offloaded(interface.name) || std::ranges::any_of(devices, is_offloaded)) {
+    hook.bypass = kOffloadedFlows;
   }
-  if (is_sysctl_enabled(fmt::format("mpls/conf/{}/input", interface.name)))
-    return "label-switched packets";
-  return flowtable_interfaces.contains(interface.name) ? "flows that are offloaded to a flowtable"
-                                                       : "";
+  const auto is_valid_name = [](const std::string& name) {
+    return parse_interface_name(name).has_value();
+  };
+  if (!hook.bypass.empty() && !stack.is_shared && std::ranges::all_of(devices, is_valid_name)) {
+    hook = {.ingress_devices = devices};
+  }
+  if (is_offloaded(stack.vlan_parent)) hook.bypass = kOffloadedFlows;
+  if (is_sysctl_enabled(fmt::format("mpls/conf/{}/input", interface.name))) {
+    hook.bypass = "label-switched packets";
+  }
+  return hook;
 }
 
 std::set<std::string> parse_flowtable_interfaces(std::string_view message) {
@@ -109,10 +139,13 @@ std::set<std::string> parse_flowtable_interfaces(std::string_view message) {
   std::string_view devices =
       find_attribute(find_attribute(message, NFTA_FLOWTABLE_HOOK), NFTA_FLOWTABLE_HOOK_DEVS);
   std::set<std::string> names;
-  while (!devices.empty()) {
-    names.emplace(find_text_attribute(devices, NFTA_DEVICE_NAME));
-    const size_t size = RTA_SPACE(find_attribute(devices, NFTA_DEVICE_NAME).size());
-    devices.remove_prefix(std::min(size, devices.size()));
+  for (rtattr header{}; devices.size() >= sizeof(header);) {
+    std::memcpy(&header, devices.data(), sizeof(header));
+    const uint16_t type = header.rta_type & NLA_TYPE_MASK;
+    if (header.rta_len < sizeof(header)) break;
+    names.insert(std::string(find_text_attribute(devices, type)) +
+                 (type == kDevicePrefixAttribute ? "*" : ""));
+    devices.remove_prefix(std::min<size_t>(RTA_ALIGN(header.rta_len), devices.size()));
   }
   return names;
 }
@@ -132,8 +165,8 @@ Result<std::set<std::string>> list_flowtable_interfaces() {
   return names;
 }
 
-Result<std::map<uint32_t, std::set<std::string>>> list_child_interfaces() {
-  std::map<uint32_t, std::set<std::string>> children;
+Result<std::map<uint32_t, InterfaceStack>> list_interface_stacks() {
+  std::map<uint32_t, InterfaceStack> stacks;
   BIFROST_TRY(dump_netlink_objects(
       NETLINK_ROUTE,
       [](nlmsghdr* request) {
@@ -144,19 +177,24 @@ Result<std::map<uint32_t, std::set<std::string>>> list_child_interfaces() {
         const auto attributes =
             std::string_view(reinterpret_cast<const char*>(message), message->nlmsg_len)
                 .substr(kAttributesOffset);
-        const std::string_view kind = find_link_kind(attributes);
-        const std::string_view parent = find_attribute(attributes, IFLA_LINK);
-        uint32_t parent_index = 0;
-        if ((kind != "macvlan" && kind != "ipvlan") || parent.size() != sizeof(parent_index) ||
-            !find_attribute(attributes, IFLA_LINK_NETNSID).empty()) {
-          return;
+        const std::string name(find_text_attribute(attributes, IFLA_IFNAME));
+        if (const uint32_t master = find_index_attribute(attributes, IFLA_MASTER)) {
+          stacks[master].ports.insert(name);
         }
-        parent.copy(reinterpret_cast<char*>(&parent_index), sizeof(parent_index));
-        if (const auto name = parse_interface_name(find_text_attribute(attributes, IFLA_IFNAME))) {
-          children[parent_index].insert(*name);
+        const std::string_view kind = find_link_kind(attributes);
+        const uint32_t parent = find_index_attribute(attributes, IFLA_LINK);
+        if (parent == 0 || !find_attribute(attributes, IFLA_LINK_NETNSID).empty()) return;
+        if ((kind == "macvlan" || kind == "ipvlan") && parse_interface_name(name)) {
+          stacks[parent].children.insert(name);
+        } else if (kind == "vlan") {
+          stacks[parent].is_shared = true;
+          std::array<char, IF_NAMESIZE> parent_name{};
+          if_indextoname(parent, parent_name.data());
+          const auto* link = static_cast<const ifinfomsg*>(mnl_nlmsg_get_payload(message));
+          stacks[link->ifi_index].vlan_parent = parent_name.data();
         }
       }));
-  return children;
+  return stacks;
 }
 
 }  // namespace bifrost

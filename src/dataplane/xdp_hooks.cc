@@ -17,6 +17,7 @@
 #include <algorithm>
 
 #include "dataplane/netlink_dump.h"
+#include "dataplane/xdp_rule_store.h"
 
 namespace bifrost {
 namespace {
@@ -79,6 +80,20 @@ Result<> check_no_earlier_filter(int interface_index, BpfHook hook) {
                     "the {} tc filter with priority {} can hide packets from the limits; give it a "
                     "priority above {}",
                     is_ingress ? "ingress" : "egress", first_priority, kFilterPriority);
+}
+
+// The directory may hold other applications' pins too.
+std::vector<std::filesystem::path> list_own_pins(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> paths;
+  for (const std::string_view prefix : {kRulePinPrefix, kProgramPinPrefix}) {
+    for (const uint32_t number : list_pin_numbers(directory, prefix)) {
+      paths.push_back(directory / fmt::format("{}{}", prefix, number));
+    }
+  }
+  for (const char* name : kPinnedMapNames) {
+    if (access((directory / name).c_str(), F_OK) == 0) paths.push_back(directory / name);
+  }
+  return paths;
 }
 
 Result<> detach_programs(const std::vector<uint32_t>& program_ids,
@@ -241,6 +256,21 @@ void XdpHooks::remove_previous_programs() const {
   for (const uint32_t id : previous_ids) unlink(get_pin_path(id).c_str());
 }
 
+Result<> move_pins(const std::filesystem::path& source, const std::filesystem::path& target) {
+  std::error_code error;
+  if (list_own_pins(source).empty() || std::filesystem::equivalent(source, target, error))
+    return {};
+  BIFROST_ASSIGN(const FileDescriptor source_lock, lock_pin_directory(source));
+  BIFROST_ASSIGN(const FileDescriptor target_lock, lock_pin_directory(target));
+  for (const std::filesystem::path& path : list_own_pins(source)) {
+    const FileDescriptor object(bpf_obj_get(path.c_str()));
+    if (!object) return make_system_error("open", path.native());
+    BIFROST_TRY(replace_pin(object.get(), target / path.filename()));
+    unlink(path.c_str());
+  }
+  return {};
+}
+
 Result<> detach_pinned_programs(const std::filesystem::path& pin_directory) {
   std::error_code error;
   if (!std::filesystem::exists(pin_directory, error) && !error) return {};
@@ -252,7 +282,9 @@ Result<> detach_pinned_programs(const std::filesystem::path& pin_directory) {
   };
   BIFROST_TRY(
       detach_programs(list_pin_numbers(pin_directory, kProgramPinPrefix), detach_xdp_program));
-  return result;
+  BIFROST_TRY(result);
+  for (const std::filesystem::path& path : list_own_pins(pin_directory)) unlink(path.c_str());
+  return {};
 }
 
 }  // namespace bifrost

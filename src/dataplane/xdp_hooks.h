@@ -18,8 +18,11 @@ Result<std::set<uint32_t>> list_ingress_qdisc_interfaces();
 Result<> check_egress_hook(uint32_t interface_index,
                            const std::set<uint32_t>& ingress_qdisc_interfaces);
 
-// Detaches the programs of `pin_directory`, unless an enforcer is using it. Needs only
-// CAP_NET_ADMIN, and makes no bpf() call.
+// Makes `target` the pin directory of the programs, rules and counters in `source`.
+Result<> move_pins(const std::filesystem::path& source, const std::filesystem::path& target);
+
+// Detaches the programs of `pin_directory` and deletes its pins, unless an enforcer is using it.
+// Needs only CAP_NET_ADMIN, and makes no bpf() call.
 Result<> detach_pinned_programs(const std::filesystem::path& pin_directory);
 
 class XdpHooks {

@@ -30,6 +30,7 @@ Result<std::unique_ptr<XdpLimiter>> XdpLimiter::create(const XdpConfig& config) 
   }
   BIFROST_ASSIGN(limiter->hooks_, XdpHooks::create(*limiter->program_, config.pin_directory));
   BIFROST_TRY(limiter->list_rules(SystemClock().now()));  // Attaches the restored rules' hooks.
+  limiter->startup_drop_counts_ = std::exchange(limiter->ended_drop_counts_, {});
   std::ignore = limiter->attach_links();
   limiter->hooks_.remove_previous_programs();
   return limiter;
@@ -126,7 +127,7 @@ Result<std::vector<Rule>> XdpLimiter::list_rules(TimePoint now) {
   std::map<std::pair<LinkId, Direction>, uint32_t> interface_indexes;  // 0: not attached.
   std::vector<Rule> rules;
   std::vector<RuleMatch> inert_matches;
-  ended_drop_counts_.clear();
+  ended_drop_counts_ = std::exchange(startup_drop_counts_, {});
   for (const auto& [match, entry] : table_->get_entries()) {
     const auto [index, is_new] = interface_indexes.try_emplace({match.link, match.direction});
     if (is_new) index->second = attach_link(match.link, match.direction).value_or(0);

@@ -41,6 +41,7 @@ class XdpLimiter {
   std::optional<XdpRuleTable> table_;
   std::map<LinkId, std::string> link_errors_;
   DropCounts ended_drop_counts_;
+  DropCounts startup_drop_counts_;  // Of the rules that expired without a process, until listed.
 };
 
 }  // namespace bifrost

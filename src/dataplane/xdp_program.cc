@@ -79,14 +79,13 @@ Result<> XdpProgram::create_maps_and_programs(const XdpConfig& config, size_t ve
   const size_t line_count = config.retransmission_table_bytes / sizeof(XdpSynLine);
   bpf_map__set_max_entries(find_map("syn_lines"), line_count);
   bpf_map__set_max_entries(find_map("verified_sets"), verified_set_count);
-  constexpr std::array kPinnedMaps = {"drop_counts", "syn_hash", "syn_lines"};
-  for (const char* name : kPinnedMaps)
+  for (const char* name : kPinnedMapNames)
     reuse_pinned_map(find_map(name), config.pin_directory / name);
   if (bpf_object__load(object_.get()) != 0) {
     return make_system_error(
         "load", "the BPF programs, which need Linux 6.1, CAP_BPF, CAP_NET_ADMIN and CAP_PERFMON");
   }
-  for (const char* name : kPinnedMaps) {
+  for (const char* name : kPinnedMapNames) {
     BIFROST_TRY(replace_pin(get_map_descriptor(name), config.pin_directory / name));
   }
   return initialize_syn_hash(line_count);

@@ -15,6 +15,8 @@ struct bpf_object;
 
 namespace bifrost {
 
+inline constexpr std::array kPinnedMapNames = {"drop_counts", "syn_hash", "syn_lines"};
+
 enum class BpfHook { kXdp, kTcIngress, kTcEgress };
 inline constexpr std::array kBpfHooks = {BpfHook::kXdp, BpfHook::kTcIngress, BpfHook::kTcEgress};
 

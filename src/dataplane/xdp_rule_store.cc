@@ -10,8 +10,6 @@
 namespace bifrost {
 namespace {
 
-constexpr std::string_view kRulePinPrefix = "rule_";
-
 std::filesystem::path get_rule_pin_path(const std::filesystem::path& directory, uint32_t slot) {
   return directory / fmt::format("{}{}", kRulePinPrefix, slot);
 }

@@ -10,6 +10,8 @@
 
 namespace bifrost {
 
+inline constexpr std::string_view kRulePinPrefix = "rule_";
+
 std::string encode_pinned_rule(const Rule& rule);
 Result<Rule> decode_pinned_rule(const std::string& bytes);
 

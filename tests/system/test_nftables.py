@@ -150,7 +150,15 @@ def test_changed_data_plane_deletes_the_previous_tables(namespace, start_lab):
     for table in ("bifrost_old", "bifrost_new"):
         replace_data_plane(enforcer, f'{SETTINGS}\ntable = "{table}"')
         wait_until(lambda: table in namespace.run("nft list tables"))
-    assert "bifrost_old" not in namespace.run("nft list tables")
+    wait_until(lambda: "bifrost_old" not in namespace.run("nft list tables"), 10)
+
+
+def test_changed_data_plane_removes_the_socket_routers_rules(namespace, start_lab):
+    lab = start_lab(make_chain(flows=[make_flood()], alerts=[make_alert()]))
+    wait_for_leases(lab.get_manager(INGRESS_ASN), state="active")
+    replace_data_plane(lab.get_enforcer(INGRESS_ASN), SETTINGS)
+    wait_until(lambda: lab.read_history("rule")[-1]["action"] == "remove", 10)
+    assert list_objects(namespace, "counter")
 
 
 def test_outbound_limit_applies_to_the_output_interface(namespace, start_lab):

@@ -1,5 +1,6 @@
 """An enforcer with the XDP back end and its unit's privileges, in a namespace with no route out."""
 
+import glob
 import re
 import time
 
@@ -39,16 +40,22 @@ def run_doctor(manager):
     return run_program("bifrost", "doctor", *options).stdout
 
 
-def test_changed_data_plane_removes_xdp_rules(isolated_namespace, pin_directory, start_lab):
+def test_change_to_nftables_replaces_xdp_rules_without_a_gap(
+    isolated_namespace, pin_directory, start_lab
+):
     lab = start_lab(make_chain(flows=[make_flood()], alerts=[make_alert(tolerated_pps=20)]))
     add_edge_interface(isolated_namespace)
     enforcer = start_enforcer(lab, pin_directory)
     wait_until(lambda: "a-b cannot be limited" in run_doctor(lab.get_manager(INGRESS_ASN)))
     (lease,) = wait_for_leases(lab.get_manager(INGRESS_ASN), state="active")
     enforcer.command[1] = "--bounding-set=-all,+net_admin"
-    replace_data_plane(enforcer, 'type = "nftables"\nlinks = [{id = "a-b", interface = "lo"}]')
-    wait_until(lambda: "bifrost" in isolated_namespace.run("nft list tables"))
-    assert count_passed_packets(lease) >= 1000
+    replace_data_plane(enforcer, 'type = "nftables"\nlinks = [{id = "b-edge", interface = "edge"}]')
+    deadline = time.monotonic() + 10
+    while "xdp" in isolated_namespace.run("ip link show edge"):
+        assert count_passed_packets(lease) < 100
+        assert time.monotonic() < deadline
+    assert "gate_" in isolated_namespace.run("nft list ruleset")
+    wait_until(lambda: not glob.glob(f"{pin_directory}/rule_*"))
 
 
 def test_limit_survives_restarts_and_ends_with_the_enforcer_frozen(

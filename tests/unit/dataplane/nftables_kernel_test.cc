@@ -3,7 +3,9 @@
 #include <arpa/inet.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
+#include <libmnl/libmnl.h>
 #include <libnftnl/flowtable.h>
+#include <linux/netfilter/nf_tables.h>
 #include <netpacket/packet.h>
 
 #include <atomic>
@@ -442,30 +444,49 @@ TEST_P(NftablesKernelTest, RestartAdoptsNoRuleWhoseEgressChainLostItsInterface) 
   EXPECT_EQ(forward_packets(make_syn(), 10), kBurstSize);
 }
 
-TEST_P(NftablesKernelTest, KnownIssueBridgedPacketsPassTheRule) {
+TEST_P(NftablesKernelTest, LimitsBridgedPacketsUnlessTheBridgeHasOtherLinks) {
   ASSERT_TRUE(KernelRouter::run_command(
       "sysctl -qew net.bridge.bridge-nf-call-iptables=0 net.bridge.bridge-nf-call-ip6tables=0 &&"
-      " ip link add switch up type bridge && ip link add port up master switch type veth"
-      " peer name port-peer && ip link set port-peer up &&"
-      " until bridge link | grep -q forwarding; do sleep 0.05; done"));
+      " ip link add switch up type bridge"));
   Rule rule = make_strict_rule();
   rule.match.direction = wire::DIRECTION_IN;
   config_.interfaces[rule.match.link] = "switch";
   restart_data_plane();
-  set_rule(rule);
   const FileDescriptor sender(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
-  const sockaddr_ll address{.sll_family = AF_PACKET,
-                            .sll_ifindex = static_cast<int>(if_nametoindex("port-peer"))};
   const std::string frame = build_frame(make_syn(), LinkType::kEthernet);
-  for (int index = 0; index < 2 * kBurstSize; ++index) {
-    ASSERT_GT(sendto(sender.get(), frame.data(), frame.size(), 0,
-                     reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
-              0);
+  for (const std::string port : {"first", "second"}) {
+    ASSERT_TRUE(KernelRouter::run_command(fmt::format(
+        "ip link add {0} up master switch type veth peer name {0}-peer && ip link set {0}-peer up",
+        port)));
+    ASSERT_TRUE(list_rules().empty()) << "a rule lacks the new port";
+    set_rule(rule);
+    const sockaddr_ll address{
+        .sll_family = AF_PACKET,
+        .sll_ifindex = static_cast<int>(if_nametoindex((port + "-peer").c_str()))};
+    for (int index = 0; index < 3 * kBurstSize; ++index) {
+      ASSERT_GT(sendto(sender.get(), frame.data(), frame.size(), 0,
+                       reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+                0);
+    }
+    EXPECT_EQ(restart_data_plane().at(0).dropped_packet_count, 2 * kBurstSize);
+    EXPECT_THAT(data_plane_->list_warnings(), testing::IsEmpty());
   }
+  ASSERT_TRUE(KernelRouter::run_command("ip link add tenant link switch type macvlan"));
+  config_.interfaces[{"tenant"}] = "tenant";
+  restart_data_plane();
   EXPECT_THAT(data_plane_->describe_bypass(rule.match), testing::StartsWith("bridged packets"));
   EXPECT_EQ(data_plane_->list_warnings().size(), 1);
-  const uint64_t drop_count = list_rules().at(0).dropped_packet_count.value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(drop_count, 0), "drop_count");
+}
+
+TEST_P(NftablesKernelTest, IngressHookChargesARoutedPacketOnce) {
+  Rule rule = make_strict_rule();
+  rule.match.link = {"edge"};
+  rule.match.direction = wire::DIRECTION_IN;
+  config_.ingress_devices[rule.match.link] = {"edge"};
+  const NftablesRule entry{rule, 1, "gate_1"};
+  ASSERT_TRUE(run_script_(build_gate_script(config_, entry, loop_.now()).value()));
+  ASSERT_TRUE(run_script_(build_update_script(config_, {}, {{rule.match, entry}})));
+  EXPECT_EQ(forward_packets(make_syn(), 20), kBurstSize);
 }
 
 class NftablesIpv6Test : public NftablesKernelTest {
@@ -533,8 +554,19 @@ TEST_P(NftablesIpv6Test, LengthConditionAppliesBehindExtensionHeaders) {
   }
 }
 
-TEST_P(NftablesIpv6Test, KnownIssueNearbyLengthIsLimitedBehindExtensionHeaders) {
-  const bool is_dropped = is_length_limited(64, 8, 60);
+TEST_P(NftablesIpv6Test, LengthIsExactBehindOneExtensionHeader) {
+  for (const int rule_length : {64, 468}) {
+    for (const int header_size : {8, 136, 256}) {
+      for (const int length : {rule_length - 4, rule_length - 1, rule_length + 1}) {
+        EXPECT_FALSE(is_length_limited(rule_length, header_size, length))
+            << length << " behind " << header_size;
+      }
+    }
+  }
+}
+
+TEST_P(NftablesIpv6Test, KnownIssueNearbyLengthIsLimitedBehindALongExtensionHeader) {
+  const bool is_dropped = is_length_limited(64, 264, 60);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_dropped), "is_dropped");
 }
 
@@ -701,13 +733,36 @@ TEST_P(NftablesKernelTest, KnownIssueRelease030CannotDeleteARule) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delete_rule(), ""), "resource busy");
 }
 
-TEST_P(NftablesKernelTest, KnownIssueRuleThatExpiresWithoutItsEnforcerLosesItsCounter) {
+TEST_P(NftablesKernelTest, RuleThatExpiresWithoutItsEnforcerKeepsItsCounter) {
   Rule rule = make_strict_rule();
-  rule.expiry = loop_.now() + 150ms;
+  rule.expiry = loop_.now() + 500ms;
   set_rule(rule);
-  std::this_thread::sleep_for(200ms);
+  const int drop_count = 20 - forward_packets(make_syn(), 20);
+  std::this_thread::sleep_for(550ms);
   ASSERT_TRUE(restart_data_plane().empty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(data_plane_->get_ended_drop_counts().size(), 1), "Which is: 0");
+  EXPECT_EQ(data_plane_->get_ended_drop_counts(), (DropCounts{{rule.match, drop_count}}));
+}
+
+TEST_P(NftablesKernelTest, SavedRulesetExtendsNoRule) {
+  const auto load_ruleset = [&] {
+    ASSERT_TRUE(
+        KernelRouter::run_command("echo \"flush ruleset; $(nft list ruleset)\" | nft -f -"));
+  };
+  const Rule rule = make_strict_rule();
+  set_rule(rule);
+  loop_.run_for(40s);
+  load_ruleset();
+  EXPECT_LE(restart_data_plane().at(0).expiry, rule.expiry);
+  data_plane_.reset();
+  loop_.run_for(30s);
+  load_ruleset();
+  EXPECT_TRUE(restart_data_plane().empty());
+  EXPECT_EQ(forward_packets(make_syn(), 20), 20);
+
+  set_rule(make_strict_rule());
+  config_.boot_id = "next";
+  EXPECT_TRUE(restart_data_plane().empty());
+  EXPECT_EQ(forward_packets(make_syn(), 20), 20);
 }
 
 TEST_P(NftablesKernelTest, RuleWithFlushedGateIsNotListed) {
@@ -721,7 +776,7 @@ TEST_P(NftablesKernelTest, RuleWithFlushedGateIsNotListed) {
   EXPECT_EQ(forward_packets(make_syn(), 10), kBurstSize);
 }
 
-TEST(RoutedInterfaceTest, InterfaceOfAFlowtableHasABypass) {
+TEST(RoutedInterfaceTest, InterfaceOfAFlowtableGetsTheIngressHookOrABypass) {
   const std::unique_ptr<nftnl_flowtable, decltype(&nftnl_flowtable_free)> flowtable(
       nftnl_flowtable_alloc(), nftnl_flowtable_free);
   const std::array<const char*, 4> devices = {"lo", "eth", "uplink-100", nullptr};
@@ -732,9 +787,31 @@ TEST(RoutedInterfaceTest, InterfaceOfAFlowtableHasABypass) {
                                       flowtable.get());
   const std::set<std::string> names = parse_flowtable_interfaces({message.data(), message.size()});
   EXPECT_THAT(names, testing::ElementsAre("eth", "lo", "uplink-100"));
-  EXPECT_THAT(find_prerouting_bypass({.name = "uplink-100"}, names),
+  const RoutedInterface uplink{.name = "uplink-100"};
+  EXPECT_THAT(choose_inbound_hook(uplink, {}, names).ingress_devices,
+              testing::ElementsAre("uplink-100"));
+  EXPECT_EQ(choose_inbound_hook(uplink, {}, names).bypass, "");
+  EXPECT_THAT(choose_inbound_hook(uplink, {.is_shared = true}, names).bypass,
               testing::HasSubstr("flowtable"));
-  EXPECT_EQ(find_prerouting_bypass({.name = "uplink-200"}, names), "");
+  EXPECT_THAT(choose_inbound_hook({.name = "eth.7"}, {.vlan_parent = "eth"}, names).bypass,
+              testing::HasSubstr("flowtable"));
+  const InboundHook other = choose_inbound_hook({.name = "uplink-200"}, {}, names);
+  EXPECT_TRUE(other.ingress_devices.empty() && other.bypass.empty());
+}
+
+TEST(RoutedInterfaceTest, FlowtableWildcardMatchesByPrefix) {
+  alignas(8) std::array<char, 256> buffer{};
+  nlmsghdr* message = nftnl_nlmsg_build_hdr(buffer.data(), 0, 0, 0, 0);
+  nlattr* hook = mnl_attr_nest_start(message, NFTA_FLOWTABLE_HOOK);
+  nlattr* devices = mnl_attr_nest_start(message, NFTA_FLOWTABLE_HOOK_DEVS);
+  mnl_attr_put_strz(message, NFTA_DEVICE_NAME + 1, "uplink");
+  mnl_attr_put_strz(message, NFTA_DEVICE_NAME, "eth");
+  mnl_attr_nest_end(message, devices);
+  mnl_attr_nest_end(message, hook);
+  const auto names = parse_flowtable_interfaces({buffer.data(), message->nlmsg_len});
+  EXPECT_THAT(names, testing::ElementsAre("eth", "uplink*"));
+  EXPECT_EQ(choose_inbound_hook({.name = "uplink-7"}, {}, names).ingress_devices.size(), 1);
+  EXPECT_EQ(choose_inbound_hook({.name = "eth0"}, {}, names).ingress_devices.size(), 0);
 }
 
 }  // namespace

@@ -89,6 +89,26 @@ TEST_F(XdpLimiterTest, RuleEndsWithoutTheProcess) {
   EXPECT_EQ(count_delivered("edge-peer") + count_delivered("edge"), 40);
   restart_limiter();
   EXPECT_TRUE(list_rules().empty());
+  EXPECT_EQ(limiter_->get_ended_drop_counts().at(rule.match), 15);
+}
+
+TEST_F(XdpLimiterTest, ChangedPinDirectoryKeepsRulesAndDetachingForgetsThem) {
+  restart_limiter();
+  ASSERT_EQ(get_refusal(make_strict_rule()), "");
+  ASSERT_EQ(count_delivered(), 5);
+  limiter_.reset();
+  const auto previous = std::exchange(config_.pin_directory, file_system_.get_path() / "next");
+  ASSERT_TRUE(move_pins(previous, config_.pin_directory));
+  EXPECT_TRUE(std::filesystem::is_empty(previous));
+  EXPECT_EQ(count_delivered(), 0);
+  restart_limiter();
+  EXPECT_EQ(list_rules().at(0).dropped_packet_count, 35);
+
+  limiter_.reset();
+  ASSERT_TRUE(detach_pinned_programs(config_.pin_directory));
+  EXPECT_EQ(count_delivered(), 20);
+  restart_limiter();
+  EXPECT_TRUE(list_rules().empty());
 }
 
 TEST_F(XdpLimiterTest, CounterOfAnExpiredRuleIsReportedOnce) {
@@ -123,7 +143,7 @@ TEST_F(XdpLimiterTest, RestartKeepsRulesCountersAndRecordedSyns) {
   restart_limiter();
   EXPECT_EQ(count_delivered(), 5 + 1);  // A new burst, and one retransmission.
   const auto get_fields = [](const Rule& owner) {
-    return std::tie(owner.rate, owner.expiry, owner.annotations, owner.classes);
+    return std::tie(owner.rate, owner.expiry, owner.annotations, owner.classes, owner.bit_rate);
   };
   EXPECT_EQ(list_rules().size(), expected_rules.size());
   for (const Rule& listed : list_rules()) {
