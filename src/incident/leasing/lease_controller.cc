@@ -82,6 +82,12 @@ void record_own_count(const DirectedLink& link, TrackedLease& lease) {
 
 }  // namespace
 
+void LeaseController::MemberState::store_nonce(const std::string& value, TimePoint now) {
+  if (!is_valid_nonce(value)) return;
+  nonce = value;
+  nonce_arrival_time = now;
+}
+
 void LeaseController::apply_settings(const IncidentSettings& settings) {
   filter_ = settings.filter;
   scope_ = settings.members;
@@ -209,6 +215,7 @@ void LeaseController::record_status(const LeaseKey& key, const wire::LeaseStatus
   lease.status = bound_lease_status(status, key.rule);
   if (lease.is_in_force() != was_in_force || is_lowered) lease.state_time = loop_.now();
   const TimePoint assumed_expiry_time = lease.expiry_time;
+  lease.confirmed_expiry_time.reset();
   lease.expiry_time = time + std::min<Duration>(std::chrono::milliseconds(status.expires_in_ms()),
                                                 kMaxRuleLifetime);
   if (!lease.is_held()) return;
@@ -234,7 +241,7 @@ void LeaseController::record_report(Asn asn, const wire::EnforcementReport& repo
                                     TimePoint query_time) {
   MemberState& member = members_[asn];
   if (member.nonce_time > query_time) return;
-  if (is_valid_nonce(report.nonce())) member.nonce = report.nonce();
+  member.store_nonce(report.nonce(), loop_.now());
   member.nonce_time = query_time;
   member.has_refused_query = false;
   if (!report.rule_support().empty()) {
@@ -297,6 +304,10 @@ void LeaseController::expire_leases() {
     return !owns_lease(element.first) && !members_[element.first.link.asn].has_order_in_flight;
   });
   for (auto& [key, lease] : leases_) {
+    if (lease.is_in_force() &&
+        lease.confirmed_expiry_time.value_or(TimePoint::max()) <= loop_.now()) {
+      end_lease(lease, wire::LEASE_STATE_PENDING, loop_.now());
+    }
     if (!lease.is_held() || lease.expiry_time > loop_.now()) continue;
     end_lease(lease, wire::LEASE_STATE_EXPIRED, loop_.now());
   }
@@ -351,9 +362,27 @@ void LeaseController::send_orders(const DesiredLimits& desired, bool may_create)
   for (auto& [target, plan] : plans) {
     const MemberState& member = members_[target.first];
     if (member.has_order_in_flight) continue;
-    if (member.nonce_time < loop_.now() - kMaxNonceAge && !member.has_refused_query) continue;
     if (loop_.now() < member.next_order_time) continue;
-    send_order(target.first, target.second, std::move(plan), desired);
+    if (member.nonce_time >= loop_.now() - kMaxNonceAge || member.has_refused_query) {
+      send_order(target.first, target.second, std::move(plan), desired);
+    } else if (!member.nonce.empty() && requester_.is_one_way()) {
+      send_one_way_order(target.first, target.second, std::move(plan), desired);
+    }
+  }
+}
+
+// Such an order can renew and withdraw leases, but create none. It is assumed to succeed.
+void LeaseController::send_one_way_order(Asn asn, const std::string& incident_id, OrderPlan plan,
+                                         const DesiredLimits& desired) {
+  std::erase_if(plan.limits, [&](const LeaseKey& key) { return !leases_.at(key).is_held(); });
+  if (plan.limits.empty() && plan.withdrawals.empty()) return;
+  plan.is_one_way = true;
+  send_order(asn, incident_id, plan, desired);
+  for (const LeaseKey& key : plan.limits) {
+    TrackedLease& lease = leases_.at(key);
+    if (!lease.confirmed_expiry_time) lease.confirmed_expiry_time = lease.expiry_time;
+    lease.expiry_time = loop_.now() + kDefaultLeaseLifetime;
+    lease.next_order_time = loop_.now() + kLeaseRenewalInterval / 2;
   }
 }
 
@@ -417,6 +446,11 @@ void LeaseController::send_order(Asn asn, const std::string& incident_id, OrderP
   order.set_revocation_id(members_[asn].revocation_id);
   // Without a nonce, the order only asks for the state of its leases.
   if (members_[asn].nonce_time >= now - kMaxNonceAge) order.set_nonce(members_[asn].nonce);
+  if (plan.is_one_way) {
+    const Duration age = now - members_[asn].nonce_arrival_time;
+    order.set_nonce(members_[asn].nonce);
+    order.set_nonce_age_ms(to_milliseconds(age - age / kAlertAgeDriftDivisor));
+  }
   members_[asn].has_refused_query = false;
   *order.mutable_merged_incident_ids() = list_other_ids(incident_id);
   if (const auto alert = encode_latest_alert()) *order.mutable_latest_alert() = *alert;
@@ -477,7 +511,7 @@ void LeaseController::handle_answer(Asn asn, const OrderPlan& plan, const wire::
   MemberState& member = members_[asn];
   member.last_answer_time = loop_.now();
   if (loop_.now() - order_time < kOrderTimeout / 2) member.timeout_count = 0;
-  if (is_valid_nonce(answer.nonce())) member.nonce = answer.nonce();
+  member.store_nonce(answer.nonce(), loop_.now());
   if (std::cmp_not_equal(answer.leases_size(), plan.limits.size() + plan.withdrawals.size())) {
     return;
   }

@@ -60,6 +60,9 @@ class LeaseController {
   struct MemberState {
     std::string nonce;
     std::optional<TimePoint> nonce_time;  // No later than the nonce's issue.
+    TimePoint nonce_arrival_time;
+
+    void store_nonce(const std::string& value, TimePoint now);
     std::optional<TimePoint> last_answer_time;
     std::optional<TimePoint> rule_support_time;  // Of the latest report that had it.
     TimePoint next_order_time = TimePoint::min();
@@ -73,6 +76,7 @@ class LeaseController {
   struct OrderPlan {
     std::vector<LeaseKey> limits;
     std::vector<LeaseKey> withdrawals;
+    bool is_one_way = false;
   };
 
   enum class Action { kNone, kOrder, kWithdraw };
@@ -87,6 +91,8 @@ class LeaseController {
   LeaseKey select_primary_lease(const LimitKey& limit_key);
   Action select_action(const LeaseKey& key, const TrackedLease& lease, const DesiredLimit* limit,
                        const LeaseKey* primary_key) const;
+  void send_one_way_order(Asn asn, const std::string& incident_id, OrderPlan plan,
+                          const DesiredLimits& desired);
   void send_order(Asn asn, const std::string& incident_id, OrderPlan plan,
                   const DesiredLimits& desired);
   wire::LimitOrder build_limit_order(const LeaseKey& key, const DesiredLimit& limit, TimePoint now);

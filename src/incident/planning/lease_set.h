@@ -19,6 +19,8 @@ struct LeaseKey {
 struct TrackedLease {
   std::optional<wire::LeaseStatus> status;  // Absent until the member has answered.
   TimePoint expiry_time;
+  // Set while only unanswered renewals support `expiry_time`: the expiry that the member confirmed.
+  std::optional<TimePoint> confirmed_expiry_time;
   TimePoint last_order_time;
   TimePoint next_order_time;
   TimePoint next_withdrawal_time;
