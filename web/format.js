@@ -8,6 +8,13 @@ export function formatRate(pps) {
   return `${pps.toFixed(pps > 0 && pps < 10 ? 1 : 0)} pps`;
 }
 
+/** @param {number} bps */
+export function formatBitRate(bps) {
+  const exponent = Math.min(4, Math.floor(Math.log10(Math.max(bps, 1)) / 3));
+  const unit = ['', 'k', 'M', 'G', 'T'][exponent];
+  return `${(bps / 1000 ** exponent).toFixed(exponent > 0 ? 1 : 0)} ${unit}bit/s`;
+}
+
 /** @param {Entry | IncidentSummary} subject */
 export function formatOfferedRate(subject) {
   return subject.offered_unknown ? 'unknown' : formatRate(subject.offered_pps);

@@ -137,6 +137,14 @@ std::string sanitize_text(std::string_view text) {
   return sanitized;
 }
 
+std::string format_bit_rate(double bps) {
+  for (const auto& [unit_bps, prefix] :
+       {std::pair{1e12, 'T'}, {1e9, 'G'}, {1e6, 'M'}, {1e3, 'k'}}) {
+    if (bps >= unit_bps) return fmt::format("{:.1f} {}bit/s", bps / unit_bps, prefix);
+  }
+  return fmt::format("{:.0f} bit/s", bps);
+}
+
 std::string format_rate(double pps) {
   if (pps >= 1e6) return fmt::format("{:.1f} Mpps", pps / 1e6);
   if (pps >= 1e3) return fmt::format("{:.1f} kpps", pps / 1e3);

@@ -30,6 +30,7 @@ std::string render_markdown(const Document& document);
 std::string sanitize_text(std::string_view text);
 
 std::string format_rate(double pps);             // "45.0 kpps"
+std::string format_bit_rate(double bps);         // "1.2 Gbit/s"
 std::string format_percentage(double fraction);  // "97.0%"
 std::string format_unix_time(double unix_s);     // "2027-01-08 01:45:55 UTC"
 

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <set>
 
+#include "probe/flow_queries.h"
 #include "profile/labels.h"
 
 namespace bifrost {
@@ -133,11 +134,15 @@ double FloodEvidence::find_distributed_fraction(const TrafficFilter& filter, Tim
                                                 std::span<const Vector> excluded_vectors) const {
   double total_size = 0;
   std::map<IpAddress, double> source_sizes;
-  for (const ObservedPacket& packet : draw_packets(filter, start)) {
-    const double size = kFramingSize + packet.input.get_packet_size();
+  std::vector<RetainedSample> samples = draw_samples(filter, start);
+  label_link_flows(sampler_.get_recorders(), direction_, /*duration=*/0s, samples);
+  for (const RetainedSample& retained : samples) {
+    const DigestInput& input = retained.sample.input;
+    const double size = kFramingSize + input.get_packet_size();
     total_size += size;
-    if (std::ranges::none_of(excluded_vectors, std::bind_front(matches_vector, packet.input))) {
-      source_sizes[packet.input.get_source()] += size;
+    if (retained.flow != FlowLabel::kProven &&
+        std::ranges::none_of(excluded_vectors, std::bind_front(matches_vector, input))) {
+      source_sizes[input.get_source()] += size;
     }
   }
   if (source_sizes.size() < kMinFloodSourceCount) return 0;
@@ -189,15 +194,20 @@ bool FloodEvidence::has_signature(const TrafficFilter& filter, TimePoint start,
   });
 }
 
-// The weights are only relative.
-std::vector<ObservedPacket> FloodEvidence::draw_packets(const TrafficFilter& filter,
+std::vector<RetainedSample> FloodEvidence::draw_samples(const TrafficFilter& filter,
                                                         TimePoint start) const {
   SampleCandidates candidates(kMaxJudgedPacketCount);
   sampler_.visit_samples(direction_, start, TimePoint::max(), [&](const RetainedSample& retained) {
     if (retained.matches(filter)) candidates.add_sample(retained);
   });
+  return candidates.take_samples();
+}
+
+// The weights are only relative.
+std::vector<ObservedPacket> FloodEvidence::draw_packets(const TrafficFilter& filter,
+                                                        TimePoint start) const {
   std::vector<ObservedPacket> packets;
-  for (const RetainedSample& retained : candidates.take_samples()) {
+  for (const RetainedSample& retained : draw_samples(filter, start)) {
     packets.push_back({.input = retained.sample.input, .ttl = retained.ttl, .weight_pps = 1});
   }
   return packets;

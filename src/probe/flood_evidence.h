@@ -44,8 +44,8 @@ class FloodEvidence {
   // These four judge the packets that arrived after `start`.
   // True if there are samples, and they have as few sources as a transfer.
   bool has_few_sources(const TrafficFilter& filter, TimePoint start) const;
-  // Returns the part of the bytes that remains without `excluded_vectors` and without as many of
-  // the largest sources as a transfer may have.
+  // Returns the part of the bytes that remains without proven flows, `excluded_vectors` and as many
+  // of the largest sources as a transfer may have.
   double find_distributed_fraction(const TrafficFilter& filter, TimePoint start,
                                    std::span<const Vector> excluded_vectors) const;
   // True if many sources send from one port that normal traffic rarely has, other than DNS's if
@@ -56,6 +56,7 @@ class FloodEvidence {
   bool has_signature(const TrafficFilter& filter, TimePoint start, PacketRate rate) const;
 
  private:
+  std::vector<RetainedSample> draw_samples(const TrafficFilter& filter, TimePoint start) const;
   std::vector<ObservedPacket> draw_packets(const TrafficFilter& filter, TimePoint start) const;
   std::vector<ObservedPacket> draw_normal_packets(const Prefix& destination) const;
 

@@ -424,6 +424,8 @@ Envelope ProbeService::build_status() {
   status.set_coverage_version(recorders_.get_coverage_version());
   status.set_inbound_pps(monitor_.get_link_rate(wire::DIRECTION_IN).pps);
   status.set_outbound_pps(monitor_.get_link_rate(wire::DIRECTION_OUT).pps);
+  status.set_inbound_bps(monitor_.get_link_bit_rate(wire::DIRECTION_IN).bps);
+  status.set_outbound_bps(monitor_.get_link_bit_rate(wire::DIRECTION_OUT).bps);
   return message;
 }
 

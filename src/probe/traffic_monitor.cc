@@ -36,9 +36,12 @@ TrafficMonitor::TrafficMonitor(EventLoop& loop, const DigestStore& store, Record
       slice_start_(loop.now()) {}
 
 TrafficMonitor::LinkTraffic TrafficMonitor::make_link_traffic(Direction direction) {
-  return {RateTable(loop_.generate_random()),
-          get_counter("probe_packets_total", "Packets digested.",
-                      {{"direction", to_string(direction)}})};
+  return {
+      RateTable(loop_.generate_random()),
+      get_counter("probe_packets_total", "Packets digested.",
+                  {{"direction", to_string(direction)}}),
+      get_counter("probe_bytes_total", "Bytes of the digested IP packets, estimated from a sample.",
+                  {{"direction", to_string(direction)}})};
 }
 
 void TrafficMonitor::set_protected_prefixes(std::span<const Prefix> prefixes) {
@@ -79,6 +82,8 @@ void TrafficMonitor::add_table_slice(Direction direction, TimePoint now) {
     slice.sample.merge(recording.rate_sampler.take_sample());
     packet_count += std::exchange(recording.new_packet_count, 0);
   });
+  double byte_count = 0;
+  for (const RateEntry& entry : slice.sample.get_entries()) byte_count += entry.get_byte_count();
   const double duration_s = to_seconds(now - slice_start_);
   double lost_s = 0;
   for (const CoverageGap& gap : store_.get_gaps(direction, slice_start_, now)) {
@@ -102,8 +107,10 @@ void TrafficMonitor::add_table_slice(Direction direction, TimePoint now) {
     });
   }
   link.packet_counter.Increment(double(packet_count));
-  link.rate.pps =
-      std::lerp(link.rate.pps, double(packet_count) / duration_s, std::min(2 * duration_s, 1.0));
+  link.byte_counter.Increment(byte_count);
+  const double weight = std::min(2 * duration_s, 1.0);
+  link.rate.pps = std::lerp(link.rate.pps, double(packet_count) / duration_s, weight);
+  link.bit_rate.bps = std::lerp(link.bit_rate.bps, kBitsPerByte * byte_count / duration_s, weight);
 }
 
 void TrafficMonitor::collect_counts(bool have_watches_changed) {

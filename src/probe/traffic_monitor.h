@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 
+#include "common/bit_rate.h"
 #include "common/metrics.h"
 #include "common/packet_rate.h"
 #include "common/token_bucket.h"
@@ -48,6 +49,8 @@ class TrafficMonitor {
   }
   // Of all packets, smoothed over about a second.
   PacketRate get_link_rate(Direction direction) const { return links_[direction].rate; }
+  // The same, estimated from the sizes of sampled packets.
+  BitRate get_link_bit_rate(Direction direction) const { return links_[direction].bit_rate; }
   // True if nothing is watched and the link is so slow that one slice a second is enough. Nearly
   // all of such a probe's CPU time is the cost of waking up.
   bool is_quiet() const;
@@ -56,7 +59,9 @@ class TrafficMonitor {
   struct LinkTraffic {
     RateTable table;
     prometheus::Counter& packet_counter;
+    prometheus::Counter& byte_counter;
     PacketRate rate;
+    BitRate bit_rate;
     Duration input_lag{};  // At the end of the last slice.
     std::vector<RecordedSecond> new_seconds;
     Timer learning_timer;  // Ends a slice together with a learning period.

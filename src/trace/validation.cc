@@ -74,8 +74,8 @@ Result<> validate_quantities(std::initializer_list<double> values) {
 }
 
 Result<> validate_rates(const wire::RateReport& rates) {
-  return validate_quantities(
-      {rates.offered_pps(), rates.mean_ttl(), rates.peak_pps(), rates.ceiling_pps()});
+  return validate_quantities({rates.offered_pps(), rates.mean_ttl(), rates.peak_pps(),
+                              rates.ceiling_pps(), rates.offered_bps()});
 }
 
 Result<> validate_direction_result(const wire::DirectionResult& result, size_t sample_count) {

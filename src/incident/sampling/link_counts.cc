@@ -39,7 +39,8 @@ std::map<TrafficFilter, LinkCount> decode_counts(std::span<const TrafficFilter> 
         .counted_duration = 1ms * report.counted_ms(),
         .ceiling_pps =
             report.has_ceiling_pps() ? std::optional(report.ceiling_pps()) : std::nullopt,
-        .min_ceiling_pps = report.min_ceiling_pps()};
+        .min_ceiling_pps = report.min_ceiling_pps(),
+        .bits_per_packet = report.offered_bps() / std::max(report.offered_pps(), 1.0)};
   }
   return counts;
 }

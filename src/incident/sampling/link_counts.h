@@ -19,6 +19,7 @@ struct LinkCount {
   // The highest `offered_pps` of the member's answers, which is kept for kEvidenceWindow.
   double recent_peak_pps = offered_pps;
   TimePoint recent_peak_time = time;
+  double bits_per_packet = 0;  // The mean of the IP packets. 0 if the probe does not report it.
 };
 
 class LinkCounts {

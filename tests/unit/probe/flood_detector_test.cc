@@ -368,6 +368,22 @@ TEST_F(VolumeTest, IgnoresATransferBesideManySmallSourcesAndAFourfoldCrowd) {
   EXPECT_EQ(wait_for_alert(), 10s);
 }
 
+TEST_F(VolumeTest, IgnoresDownloadsThatTheVictimBegan) {
+  add_flow(make_udp_flow(200, 443, 1000));
+  restart_and_learn();
+  for (uint8_t index = 0; index < 100; ++index) {
+    Flow download = make_udp_flow(100, 443, 1);
+    download.spec.source.bytes[3] = index;
+    download.spec.destination_port = 40'000 + index;
+    Flow& request = add_flow({download.spec, 40, kIn});
+    std::swap(request.spec.source, request.spec.destination);
+    std::swap(request.spec.source_port, request.spec.destination_port);
+    download.spec.payload_size = 1400;
+    add_flow(download);
+  }
+  EXPECT_EQ(wait_for_alert(5s), 5s);
+}
+
 TEST_F(VolumeTest, AppliesAThresholdInBitsBelowThePacketThreshold) {
   options_.detector.thresholds = {{*parse_prefix(kVictim), std::nullopt, {1000}, BitRate{1e6}}};
   restart_and_learn();

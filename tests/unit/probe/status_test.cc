@@ -30,6 +30,12 @@ TEST_F(LongSyncIntervalTest, SendsOneStatusPerSync) {
   EXPECT_LT(loop_.now() - sealed_through, 500ms);
 }
 
+TEST_F(LongSyncIntervalTest, ReportsTheBitRateOfAllDestinations) {
+  add_flow({make_spec("203.0.113.1", wire::VECTOR_UDP), 20'000}).spec.payload_size = 972;
+  loop_.run_for(3s);
+  EXPECT_NEAR(wait_for_status().outbound_bps(), 160e6, 8e6);
+}
+
 TEST_F(LongSyncIntervalTest, ReportsADisconnectedInputBeforeTheNextSync) {
   wait_for_status();
   const TimePoint start = loop_.now();
