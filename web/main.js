@@ -100,6 +100,8 @@ function renderPage(problem) {
       status && status.errors.map((error) => renderBanner('critical', `Error: ${error}.`)),
       status && status.history === 'possibly_stale' && renderBanner('warning',
         'This replica cannot confirm that its incidents and audit log are current.'),
+      status && !status.has_quorum && renderBanner('warning',
+        'Too few managers and enforcers are available. Changes apply, but are not confirmed.'),
       lastContext && !lastContext.hasAllLeases && renderBanner('warning',
         'An enforcer or its router does not answer. It may hold leases that are not shown.')),
     h(problem ? 'main.stale' : 'main', {}, lastContent),

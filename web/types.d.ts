@@ -163,6 +163,7 @@ interface Status {
   roster_version: number;
   member_count: number;
   history: string;
+  has_quorum: boolean;
   errors: string[];
   warnings: string[];
   prefixes: string[];

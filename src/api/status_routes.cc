@@ -126,7 +126,8 @@ std::vector<std::string> list_errors(Manager& manager) {
   if (const Result<> result = manager.get_roster()->check_membership(node); !result) {
     errors.push_back(result.error().message);
   }
-  if (const std::optional<Error>& error = manager.get_log().get_write_error()) {
+  const std::optional<Error>& log_error = manager.get_log().get_write_error();
+  if (const auto& error = log_error ? log_error : manager.get_registers().get_write_error()) {
     errors.push_back("this replica cannot store changes: " + error->message);
   }
   return errors;
@@ -145,6 +146,7 @@ Result<> get_status(Manager& manager, const ApiCall& call) {
       {"roster_version", manager.get_roster()->get_version()},
       {"member_count", manager.get_roster()->get_members().size()},
       {"history", to_string(history)},
+      {"has_quorum", manager.get_registers().has_quorum()},
       {"token",
        {{"name", call.token.name},
         {"role", call.token.role == TokenRole::kOperator ? "operator" : "read_only"}}},
@@ -165,8 +167,8 @@ Result<> get_status(Manager& manager, const ApiCall& call) {
     add_peer_managers(manager, *member, status);
   }
   explain_disconnections(manager, status);
-  status["ready"] =
-      status.at("errors").empty() && history == HistoryState::kCurrent && are_all_connected(status);
+  status["ready"] = status.at("errors").empty() && history == HistoryState::kCurrent &&
+                    manager.get_registers().has_quorum() && are_all_connected(status);
   call.reply.send_json(std::move(status));
   return {};
 }

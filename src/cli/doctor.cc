@@ -169,6 +169,12 @@ std::vector<Diagnosis> diagnose_status(const Json& status) {
                        "changes that this one has not stored"});
   }
 
+  if (!status.value("has_quorum", true)) {
+    results.push_back({Severity::kError, "manager",
+                       "changes apply but are not confirmed: no majority of the managers and "
+                       "enforcers is reachable, has caught up and can store them"});
+  }
+
   Check enforcers("enforcers", results);
   if (status.at("enforcers").empty()) enforcers.report(Severity::kWarning, "none is configured");
   for (const Json& enforcer : status.at("enforcers")) {

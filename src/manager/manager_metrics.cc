@@ -162,6 +162,8 @@ void ManagerMetrics::update_gauges() {
   for (const ProbeView& probe : manager_.get_probes().get_probes()) update_probe_gauges(probe);
   get_gauge("history_current", "1 once this replica has caught up with the others.")
       .Set(manager_.get_log().get_state() == HistoryState::kCurrent);
+  get_gauge("quorum_available", "1 while a majority of the nodes can confirm a change.")
+      .Set(manager_.get_registers().has_quorum());
   timer_ = manager_.get_loop().schedule_coalesced(kUpdateInterval, [this] { update_gauges(); });
 }
 
