@@ -78,7 +78,7 @@ Json convert_path_link(const Findings::PathLink& link) {
                {"match_count", link.match_count()},
                {"false_match_bound", link.false_match_bound()},
                {"offered_pps", link.offered_pps()}};
-  if (link.kind() == wire::LINK_KIND_MEMBER) json["peer_asn"] = link.peer_asn();
+  if (link.peer_asn() != 0) json["peer_asn"] = link.peer_asn();
   return json;
 }
 

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "evidence/link_ends.h"
+#include "evidence/sample_graph.h"
 
 namespace bifrost {
 namespace {
@@ -132,18 +133,14 @@ double bound_own_pps(const std::deque<Round>& rounds, const DirectedLink& link,
 // to explain the link's, and its counts do not show that it sends more than it receives.
 bool may_forward_copies(const std::deque<Round>& rounds, const DirectedLink& link) {
   constexpr double kMinOwnFraction = 0.25;
-  constexpr double kMaxCountError = 0.1;  // Probes count the same packets over different seconds.
-  const auto get_peak_pps = [](const LinkObservation* observation) {
-    return observation->rates.empty() ? 0 : observation->rates.front().peak_pps();
-  };
   const RoundResult& latest = *rounds.back().result;
   const LinkObservation* departure = latest.find_link(link);
   if (departure == nullptr) return true;
   double arrival_pps = 0;
   for (const LinkObservation* arrival : latest.find_arrival_links(link.asn)) {
-    arrival_pps += get_peak_pps(arrival);
+    arrival_pps += arrival->get_peak_pps();
   }
-  return arrival_pps > get_peak_pps(departure) / 2 &&
+  return arrival_pps > departure->get_peak_pps() / 2 &&
          bound_own_pps(rounds, link) <= kMaxCountError * departure->get_offered_pps() &&
          bound_own_pps(rounds, link, true) <= kMinOwnFraction * departure->get_offered_pps();
 }
@@ -161,7 +158,7 @@ class TransitCounter {
     }
     for (const MemberObservation& member : round.result->get_members() | std::views::values) {
       for (const LinkObservation& link : member.links) {
-        if ((link.is_edge() && link.is_inbound()) || link.matched_samples.empty()) continue;
+        if (!link.has_transit() || link.matched_samples.empty()) continue;
         std::vector<Counts>& counts = counts_.try_emplace(link.link, groups_.size()).first->second;
         for (const uint32_t sample : link.matched_samples) {
           const std::optional<size_t> group_index = group_indexes[sample];
@@ -307,8 +304,9 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
     const SampleDetail& detail = samples.details[index];
     candidate.input_hashes.push_back(round.result->get_input_hashes()[index]);
     candidate.weight += detail.weight;
-    if (!round.has_several_paths[index] &&
-        !std::ranges::binary_search(attribution.repeated_samples, index)) {
+    if (round.has_looped[index] ||
+        (!round.has_several_paths[index] &&
+         !std::ranges::binary_search(attribution.repeated_samples, index))) {
       ++candidate.unique_count;
     }
     const std::optional<size_t> group_index = group_indexes[index];
@@ -333,7 +331,7 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
   }
   // A rule on a link with transit must leave room for the clients among it too.
   const LinkObservation* link = round.result->find_link(candidate.entry.key.link);
-  if (link->is_edge() && link->is_inbound()) return;
+  if (!link->has_transit()) return;
   const HandshakeScale transit_scale(samples, link->matched_samples);
   for (const uint32_t index : link->matched_samples) {
     const SampleDetail& detail = samples.details[index];
@@ -625,13 +623,26 @@ std::vector<ConfirmedLink> find_path(const EvidenceWindow& window,
   struct Candidate {
     const LinkObservation* observation = nullptr;
     std::vector<uint64_t> input_hashes;
+    std::vector<uint64_t> entering_hashes;
+    std::map<Asn, size_t> ixp_peer_counts;
   };
   std::map<DirectedLink, Candidate> candidates;
   for (const Round& round : window.get_rounds()) {
     std::vector<bool> is_selected(round.result->get_sample_count());
     for (const auto& [key, attribution] : round.attributions) {
-      if (!entries.contains(key.link)) continue;
-      for (const uint32_t sample : attribution.samples) is_selected[sample] = true;
+      if (!entries.contains(key.link) || key.kind == EntryKind::kAdjacent) continue;
+      for (const uint32_t sample : attribution.samples) {
+        is_selected[sample] = true;
+        if (key.kind <= EntryKind::kReentry && key.link.direction == wire::DIRECTION_IN)
+          candidates[key.link].entering_hashes.push_back(round.result->get_input_hashes()[sample]);
+      }
+    }
+    for (const auto& [link, peers] : round.ixp_peers) {
+      for (const auto& [peer, samples] : peers) {
+        const size_t count =
+            std::ranges::count_if(samples, [&](uint32_t sample) { return is_selected[sample]; });
+        if (count > 0) candidates[link].ixp_peer_counts[peer] += count;
+      }
     }
     for (const MemberObservation& member : round.result->get_members() | std::views::values) {
       for (const LinkObservation& link : member.links) {
@@ -648,8 +659,22 @@ std::vector<ConfirmedLink> find_path(const EvidenceWindow& window,
   const LinkConfirmer confirmer(window, {});
   std::vector<ConfirmedLink> path;
   for (const auto& [link, candidate] : candidates) {
-    if (const auto confirmation = confirmer.confirm_link(link, candidate.input_hashes)) {
-      path.push_back({candidate.observation, *confirmation});
+    const auto confirmation = confirmer.confirm_link(link, candidate.input_hashes);
+    if (!confirmation) continue;
+    const LinkObservation& latest = *candidate.observation;
+    path.push_back({std::make_unique<LinkObservation>(LinkObservation{.link = link,
+                                                                      .kind = latest.kind,
+                                                                      .peer_asn = latest.peer_asn,
+                                                                      .rates = latest.rates}),
+                    *confirmation});
+    LinkObservation& confirmed = *path.back().observation;
+    if (confirmer.confirm_link(link, candidate.entering_hashes)) {
+      if (confirmed.kind == wire::LINK_KIND_MEMBER) confirmed.kind = wire::LINK_KIND_EXTERNAL;
+      confirmed.peer_asn = {};
+    } else if (!candidate.ixp_peer_counts.empty()) {
+      const auto get_count = [](const auto& element) { return element.second; };
+      confirmed.peer_asn =
+          std::ranges::max_element(candidate.ixp_peer_counts, {}, get_count)->first;
     }
   }
   return path;

@@ -62,7 +62,9 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
                           const EvidenceTest& test = {});
 
 struct ConfirmedLink {
-  const LinkObservation* observation = nullptr;  // From the latest round with a match.
+  // From the latest round with a match, without its samples. A member link on which the samples
+  // entered is external. An IXP port has the peer with the most samples, unless they entered there.
+  std::unique_ptr<LinkObservation> observation;
   Confirmation confirmation;
 };
 

@@ -18,6 +18,10 @@ constexpr Duration kMaxBurstDuration = 100ms;
 constexpr size_t kMinBurstTransitCount = 3;  // Fewer may be false matches.
 // Covers the oldest bucket of the first lookup, the path before it and a mirror's delay.
 constexpr Duration kSecondLookupMargin = 2500ms;
+// A probe reports no longer silence unless it has ended with a backlog.
+constexpr Duration kMaxSilenceDuration = 6s;
+// After the end of a stall, the rest of its backlog is recorded within this time.
+constexpr Duration kMaxBacklogDelay = 1s;
 
 // Returns the start of an interval of kMaxBurstDuration that holds most of `times`, if any.
 std::optional<TimePoint> find_burst_start(std::vector<TimePoint> times) {
@@ -37,12 +41,65 @@ std::optional<TimePoint> find_burst_start(std::vector<TimePoint> times) {
 // unprobed link to it.
 std::vector<const LinkObservation*> list_deciding_arrivals(const RoundResult& round, Asn asn) {
   const MemberObservation* member = round.find_member(asn);
-  if (member == nullptr) return {};
   std::vector<const LinkObservation*> links = round.find_arrival_links(asn);
   std::erase_if(links, [&](const LinkObservation* link) {
     return link->link.asn != asn && !member->unprobed_peers.contains(link->link.asn);
   });
   return links;
+}
+
+// Returns `asn` and the members from which links without any probe lead to it.
+std::set<Asn> list_unprobed_region(const RoundResult& round, Asn asn) {
+  std::set<Asn> members{asn};
+  for (std::vector<Asn> stack{asn}; !stack.empty();) {
+    const Asn receiver = stack.back();
+    stack.pop_back();
+    for (const Asn peer : round.find_member(receiver)->unprobed_peers) {
+      const MemberObservation* sender = round.find_member(peer);
+      if (sender != nullptr && sender->unprobed_peers.contains(receiver) &&
+          members.insert(peer).second)
+        stack.push_back(peer);
+    }
+  }
+  return members;
+}
+
+using Interval = std::pair<TimePoint, TimePoint>;
+
+bool contains_time(const Interval& interval, TimePoint time) {
+  return interval.first <= time && time <= interval.second;
+}
+
+// A silence that lasts until the query may go on for as long as a stall can.
+TimePoint get_backlog_end(const Interval& silence, const RoundResult& result) {
+  const bool has_ended = silence.second < result.get_query_time();
+  return (has_ended ? silence.second
+                    : std::max(silence.second, silence.first + kMaxSilenceDuration)) +
+         kMaxBacklogDelay;
+}
+
+// True if the backlog lookup of `round` has searched the whole backlog that `link` delivered for
+// the time of `sample`, and has still found no arrival at the member of `key`.
+bool is_absent_from_backlog(const EvidenceWindow::Round& round, const EntryKey& key,
+                            const DirectedLink& link, uint32_t sample) {
+  const auto attribution = round.backlog_attributions.find(key);
+  if (attribution == round.backlog_attributions.end() ||
+      !std::ranges::binary_search(attribution->second.samples, sample)) {
+    return false;
+  }
+  const RoundResult& lookup = **round.backlog_result;
+  const LinkObservation* observation = lookup.find_link(link);
+  if (observation == nullptr) return false;
+  const TimePoint time = lookup.get_samples().samples[sample].time;
+  const TimePoint searched_end =
+      std::min(lookup.get_query_time(), time + lookup.get_samples().error_after);
+  auto silences = observation->silences | std::views::filter([&](const Interval& silence) {
+                    return contains_time(silence, time);
+                  });
+  // The clock error that widens a silence differs between answers.
+  return std::ranges::all_of(silences, [&](const Interval& silence) {
+    return silence.second + kMaxBacklogDelay / 2 <= searched_end;
+  });
 }
 
 }  // namespace
@@ -52,15 +109,24 @@ void EvidenceWindow::Round::update_attributions() {
   attributions = std::move(paths.attributions);
   has_several_paths = std::move(paths.has_several_paths);
   has_looped = std::move(paths.has_looped);
+  ixp_peers = std::move(paths.ixp_peers);
   outbound_samples.clear();
   for (const auto& [key, attribution] : attributions) {
     if (key.link.direction == wire::DIRECTION_OUT) outbound_samples[key] = attribution.samples;
   }
 }
 
+std::vector<Asn> EvidenceWindow::Round::list_peers(const DirectedLink& link) const {
+  const auto peers = ixp_peers.find(link);
+  if (peers == ixp_peers.end()) return {result->find_link(link)->peer_asn};
+  const auto asns = peers->second | std::views::keys;
+  return {asns.begin(), asns.end()};
+}
+
 void EvidenceWindow::add_round(std::shared_ptr<const RoundResult> round) {
+  advance_time(round->get_query_time());
   if (round->get_samples().is_second_lookup) {
-    add_second_lookup(*round);
+    add_second_lookup(round);
   } else if (const auto known = std::ranges::find(rounds_, round, &Round::result);
              known != rounds_.end()) {
     known->update_attributions();
@@ -72,7 +138,8 @@ void EvidenceWindow::add_round(std::shared_ptr<const RoundResult> round) {
   }
   remove_transit_copies();
   std::set<EntryKey> outbound_keys;
-  for (const Round& each : rounds_) {
+  for (Round& each : rounds_) {
+    each.backlog_end.reset();
     for (const EntryKey& key : each.outbound_samples | std::views::keys) {
       if (key.kind != EntryKind::kBoundary) outbound_keys.insert(key);
     }
@@ -84,30 +151,41 @@ void EvidenceWindow::add_round(std::shared_ptr<const RoundResult> round) {
 }
 
 // A link into the member is not ruled out while its mirror may be stalled, which the latest answers
-// know best, or if only a member further upstream denies its match.
+// know best, until the backlog has been searched. Nor is it if only a member further upstream
+// denies its match.
 void EvidenceWindow::remove_possible_arrivals(const EntryKey& key) {
-  std::map<DirectedLink, const LinkObservation*> latest_links;
+  std::map<DirectedLink, std::pair<const LinkObservation*, const RoundResult*>> latest_links;
+  std::vector<std::pair<Round*, TimePoint>> backlog_ends;
+  size_t hidden_count = 0;
   for (Round& round : std::views::reverse(rounds_)) {
-    const auto links = list_deciding_arrivals(*round.result, key.link.asn);
-    for (const LinkObservation* link : links) latest_links.try_emplace(link->link, link);
+    if (round.result->find_member(key.link.asn) == nullptr) continue;
+    for (const Asn asn : list_unprobed_region(*round.result, key.link.asn)) {
+      for (const LinkObservation* link : list_deciding_arrivals(*round.result, asn))
+        latest_links.try_emplace(link->link, link, round.result.get());
+    }
     const auto attribution = round.attributions.find(key);
     if (attribution == round.attributions.end()) continue;
     std::vector<uint32_t>& samples = attribution->second.samples;
-    for (const LinkObservation* link : latest_links | std::views::values) {
-      for (const auto& silence : link->silences) {
-        std::erase_if(samples, [&](uint32_t sample) {
-          const TimePoint time = round.result->get_samples().samples[sample].time;
-          return silence.first <= time && time <= silence.second;
+    for (const auto& [link, result] : latest_links | std::views::values) {
+      for (const Interval& silence : link->silences) {
+        const size_t count = std::erase_if(samples, [&, link = link](uint32_t sample) {
+          return contains_time(silence, round.result->get_samples().samples[sample].time) &&
+                 !is_absent_from_backlog(round, key, link->link, sample);
         });
+        hidden_count += count;
+        if (count > 0) backlog_ends.emplace_back(&round, get_backlog_end(silence, *result));
       }
     }
-    for (const LinkObservation* link : links) {
+    for (const LinkObservation* link : list_deciding_arrivals(*round.result, key.link.asn)) {
       if (link->is_inbound()) continue;
       std::erase_if(samples, [&](uint32_t sample) {
         return std::ranges::binary_search(link->matched_samples, sample);
       });
     }
   }
+  if (hidden_count < kMinGroupSampleCount) return;  // They confirm no link.
+  for (const auto& [round, end] : backlog_ends)
+    round->backlog_end = std::max(round->backlog_end.value_or(end), end);
 }
 
 // A mirror that has stalled delivers its backlog at once, and its older packets are then looked up
@@ -159,11 +237,25 @@ void EvidenceWindow::remove_transit_burst(const EntryKey& key) {
   }
 }
 
+bool EvidenceWindow::awaits_backlog_lookup(const Round& round) const {
+  return round.backlog_end && *round.backlog_end <= now_ && !round.backlog_result;
+}
+
 bool EvidenceWindow::awaits_second_lookup() const {
-  return std::ranges::any_of(rounds_, &Round::awaits_second_lookup);
+  return std::ranges::any_of(rounds_, [&](const Round& round) {
+    return round.awaits_second_lookup || awaits_backlog_lookup(round);
+  });
 }
 
 WeightedSamples EvidenceWindow::start_second_lookup() {
+  for (Round& round : rounds_) {
+    if (!awaits_backlog_lookup(round)) continue;
+    round.backlog_result.emplace();
+    WeightedSamples samples = round.result->get_samples();
+    samples.error_after += *round.backlog_end - round.oldest_time;
+    samples.is_second_lookup = true;
+    return samples;
+  }
   Round& round = *std::ranges::find_if(rounds_, &Round::awaits_second_lookup);
   round.awaits_second_lookup = false;
   round.second_attributions.emplace();
@@ -173,10 +265,15 @@ WeightedSamples EvidenceWindow::start_second_lookup() {
   return samples;
 }
 
-void EvidenceWindow::add_second_lookup(const RoundResult& lookup) {
+void EvidenceWindow::add_second_lookup(const std::shared_ptr<const RoundResult>& lookup) {
   for (Round& round : rounds_) {
-    if (round.second_attributions && round.result->get_input_hashes() == lookup.get_input_hashes())
-      round.second_attributions = attribute_samples(lookup).attributions;
+    if (round.result->get_input_hashes() != lookup->get_input_hashes()) continue;
+    if (lookup->get_samples().error_after > round.result->get_samples().error_after) {
+      round.backlog_result = lookup;
+      round.backlog_attributions = attribute_samples(*lookup).attributions;
+    } else if (round.second_attributions) {
+      round.second_attributions = attribute_samples(*lookup).attributions;
+    }
   }
 }
 
@@ -265,6 +362,7 @@ void EvidenceWindow::remove_transit_copies() {
       Attribution& attribution = round.attributions.at(key);
       attribution.samples = samples;
       std::erase_if(attribution.samples, [&, asn = key.link.asn](uint32_t sample) {
+        if (round.has_looped[sample]) return false;  // Its passes are no copies.
         return (round.has_several_paths[sample] && !accepts_copies) ||
                (std::ranges::binary_search(attribution.repeated_samples, sample) &&
                 get_arrived_hashes(asn).contains(round.result->get_input_hashes()[sample]));

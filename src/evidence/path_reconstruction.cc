@@ -4,8 +4,10 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cmath>
 
+#include "evidence/ixp_crossings.h"
 #include "evidence/path_gaps.h"
 #include "evidence/repeat_index.h"
+#include "evidence/routing_loops.h"
 
 namespace bifrost {
 namespace {
@@ -14,15 +16,13 @@ constexpr double kMinLimitFactor = 4;
 // Copies on different links that a lookup combines are about as frequent as copies on one link.
 constexpr double kMaxSamplesPerRepeat = 4;
 
-using Matches = std::vector<const LinkObservation*>;
 // The value is the member behind a boundary or an adjacent link.
 using SampleEntries = std::map<EntryKey, Asn>;
 
 // Routers decrement the TTL, so a larger value is further upstream. An outbound link stands for an
 // entry at least one router earlier, but an observed entry wins a tie.
 double estimate_entry_ttl(const LinkObservation* link) {
-  return (link->rates.empty() ? 0 : link->rates.front().mean_ttl()) +
-         (link->is_inbound() ? 0 : 0.9);
+  return link->get_mean_ttl() + (link->is_inbound() ? 0 : 0.9);
 }
 
 // A match that no further upstream match explains.
@@ -42,20 +42,22 @@ struct PathStart {
 
 class SamplePath {
  public:
-  SamplePath(const SampleGraph& graph, const Matches& matches, const RepeatIndex& repeats,
-             std::span<const uint32_t> match_counts, bool is_repeated)
+  SamplePath(const SampleGraph& graph, const LinkMatches& matches, const RepeatIndex& repeats,
+             std::span<const uint32_t> match_counts, size_t sample_count, bool is_repeated)
       : graph_(graph),
         matches_(matches),
         repeats_(repeats),
         match_counts_(match_counts),
+        sample_count_(sample_count),
         is_repeated_(is_repeated),
         gaps_(find_path_gaps(graph, is_repeated_)) {}
 
   SampleEntries find_entries() {
-    for (const LinkObservation* match : matches_) {
-      if (match->is_inbound()) add_inbound_start(match);
+    for (const LinkMatch& match : matches_) {
+      if (match.is_inbound()) add_inbound_start(match);
     }
     for (const Asn asn : gaps_.possible_starts) add_outbound_starts(asn);
+    if (starts_.empty()) add_denied_start();
     if (starts_.size() > 1) {
       mark_reentries();
       remove_explained_boundaries();
@@ -70,9 +72,9 @@ class SamplePath {
         ingress_members.insert(start.match->link.asn);
       }
     }
-    for (const LinkObservation* match : matches_) {
-      if (match->is_inbound() && !match->is_edge() && ingress_members.contains(match->peer_asn)) {
-        entries[{match->link, EntryKind::kAdjacent}] = match->peer_asn;
+    for (const LinkMatch& match : matches_) {
+      if (match.is_inbound() && !match.is_edge() && ingress_members.contains(match.peer_asn)) {
+        entries[{match.get_link(), EntryKind::kAdjacent}] = match.peer_asn;
       }
     }
     return entries;
@@ -83,27 +85,67 @@ class SamplePath {
     int start_count = 0;
     bool has_branch = false;
     for (const auto& [asn, node] : graph_.get_nodes()) {
-      if (node.may_be_noise() && node.matches[0]->is_edge()) continue;
+      if (node.may_be_noise() && node.matches[0].is_edge()) continue;
       if (!is_repeated_ && node.exit_count > (asn == graph_.get_origin() ? 1 : 0)) return false;
       start_count += node.entry_count + (gaps_.possible_starts.contains(asn) ? 1 : 0);
       has_branch |= node.get_departure_count() > 1 ||
-                    std::ranges::count(node.matches, false, &LinkObservation::is_inbound) > 1;
+                    std::ranges::count(node.matches, false, &LinkMatch::is_inbound) > 1;
     }
     return has_branch || start_count > 1;
   }
 
  private:
-  void add_inbound_start(const LinkObservation* match) {
+  void add_inbound_start(const LinkMatch& match) {
     const std::map<Asn, PathNode>& nodes = graph_.get_nodes();
-    if (match->is_edge()) {
-      if (!nodes.at(match->link.asn).is_contradicted) starts_.push_back({match});
+    if (match.observation->kind == wire::LINK_KIND_SCRUBBER) return;
+    if (match.is_edge()) {
+      if (!nodes.at(match.get_asn()).is_contradicted) starts_.push_back({match.observation});
       return;
     }
-    const auto peer = nodes.find(match->peer_asn);
+    if (graph_.denies_crossing(match.peer_asn, wire::DIRECTION_OUT, match.get_asn()) &&
+        !nodes.contains(match.peer_asn)) {
+      denied_arrivals_.push_back(match);
+      return;
+    }
+    const auto peer = nodes.find(match.peer_asn);
     if (peer == nodes.end() ||
         (peer->second.matches.empty() && gaps_.possible_starts.contains(peer->first))) {
-      starts_.push_back({match, EntryKind::kBoundary, match->peer_asn});
+      starts_.push_back({match.observation, EntryKind::kBoundary, match.peer_asn});
     }
+  }
+
+  // A link that is declared as a member link may be a port that non-members share. A wrong search
+  // window also loses the peer's match, but then the counts of both ends still agree.
+  void add_denied_start() {
+    if (denied_arrivals_.size() != 1) return;
+    const LinkMatch& arrival = denied_arrivals_.front();
+    const LinkObservation& link = *arrival.observation;
+    if (!is_above_noise(&link) || !link.silences.empty()) return;
+    double sent_pps = 0;
+    double sent_peak_pps = 0;
+    for (const LinkObservation& far_end : graph_.get_round().find_member(arrival.peer_asn)->links) {
+      if (!far_end.is_peer_link(wire::DIRECTION_OUT, arrival.get_asn()) &&
+          (far_end.kind != wire::LINK_KIND_IXP || far_end.is_inbound())) {
+        continue;
+      }
+      if (!far_end.silences.empty()) return;
+      sent_pps += far_end.get_offered_pps();
+      sent_peak_pps += far_end.get_peak_pps();
+    }
+    // The counts of two probes change at different instants, but their peaks agree.
+    const double denied_fraction =
+        static_cast<double>(sample_count_) / static_cast<double>(link.matched_samples.size());
+    const double max_sent_fraction = 1 - std::max(denied_fraction / 2, kMaxCountError);
+    if (sent_pps >= max_sent_fraction * link.get_offered_pps() ||
+        sent_peak_pps > max_sent_fraction * link.get_peak_pps()) {
+      return;
+    }
+    // One failed mirror explains the matches if the sample may have entered the peer unobserved.
+    const bool may_be_transit =
+        sent_pps == 0 && (graph_.has_unobserved_edge(arrival.peer_asn, wire::DIRECTION_IN) ||
+                          !graph_.find_unobserved_upstream(arrival.peer_asn).empty());
+    starts_.push_back(may_be_transit ? PathStart{&link, EntryKind::kBoundary, arrival.peer_asn}
+                                     : PathStart{&link});
   }
 
   void add_outbound_starts(Asn asn) {
@@ -115,11 +157,11 @@ class SamplePath {
     // A copy may lie in this probe's searched buckets and just outside those of an upstream one.
     const bool may_miss_copy = is_repeated_ && has_several_paths();
     const std::optional<Asn> other_source = find_other_source(asn, may_miss_copy);
-    for (const LinkObservation* match : node.matches) {
+    for (const LinkMatch& match : node.matches) {
       if (other_source) {
-        starts_.push_back({match, EntryKind::kBoundary, *other_source});
+        starts_.push_back({match.observation, EntryKind::kBoundary, *other_source});
       } else if (graph_.has_unprobed_edge(asn)) {
-        starts_.push_back({match});
+        starts_.push_back({match.observation});
       }
     }
   }
@@ -246,12 +288,14 @@ class SamplePath {
   }
 
   const SampleGraph& graph_;
-  const Matches& matches_;
+  const LinkMatches& matches_;
   const RepeatIndex& repeats_;
   std::span<const uint32_t> match_counts_;  // By sample.
+  size_t sample_count_;                     // Of the samples with these matches.
   bool is_repeated_;
   PathGaps gaps_;
   std::vector<PathStart> starts_;
+  LinkMatches denied_arrivals_;  // From a peer that has not seen the sample on any link.
 };
 
 // Returns a group number for each sample. Every link gave the same answer for a group's samples.
@@ -279,66 +323,14 @@ std::vector<size_t> group_samples(const RoundResult& round, const RepeatIndex& r
 }
 
 // Clients' retransmissions are copies too, but they do not explain the path of a flood beside them.
-bool may_be_copies(const std::vector<uint32_t>& samples, const Matches& matches,
+bool may_be_copies(const std::vector<uint32_t>& samples, const LinkMatches& matches,
                    const RepeatIndex& repeats) {
   return repeats.may_be_repeated(samples[0]) &&
-         std::ranges::any_of(matches, [&](const LinkObservation* link) {
-           const auto count = static_cast<double>(repeats.get_repeated_count(link));
+         std::ranges::any_of(matches, [&](const LinkMatch& match) {
+           const auto count = static_cast<double>(repeats.get_repeated_count(match.observation));
            return static_cast<double>(samples.size()) <=
                   kMaxSamplesPerRepeat * (count + 3 * std::sqrt(count));
          });
-}
-
-// True if `link` has the inputs of `samples` in several buckets. A looping packet arrives once.
-bool carries_copies(const RoundResult& round, const LinkObservation& link,
-                    std::span<const uint32_t> samples) {
-  constexpr double kMaxBucketsPerPacket = 1.25;  // Clients retransmit some.
-  std::set<uint64_t> hashes;
-  for (const uint32_t sample : samples) hashes.insert(round.get_input_hashes()[sample]);
-  const auto trial_count = std::ranges::count_if(
-      link.matched_trials, [&](const auto& trial) { return hashes.contains(trial.input_hash); });
-  return static_cast<double>(trial_count) >
-         kMaxBucketsPerPacket * static_cast<double>(hashes.size());
-}
-
-// In a routing loop, a customer of the origin returns the packets that it receives. Removes the
-// inbound matches of such returns from the `matches` of `samples`. Returns true for a loop.
-bool remove_loop_matches(const RoundResult& round, const UncertainPeers& uncertain_peers,
-                         std::span<const uint32_t> samples, Matches& matches) {
-  const Asn origin = round.get_origin();
-  Matches exits;
-  Matches returns;
-  for (const LinkObservation* match : matches) {
-    if (match->link.asn == origin && match->kind == wire::LINK_KIND_CUSTOMER)
-      (match->is_inbound() ? returns : exits).push_back(match);
-  }
-  if (exits.empty() || returns.empty()) return false;
-  const auto is_return = [&](const LinkObservation* match) {
-    return std::ranges::count(returns, match) > 0;
-  };
-  const auto is_arrival = [&](const LinkObservation* match) {
-    return (match->link.asn == origin ? match->is_inbound()
-                                      : match->is_peer_link(wire::DIRECTION_OUT, origin)) &&
-           !is_return(match) && is_above_noise(match);
-  };
-  // A packet that returns on a second link from a detour needs a further exit to be delivered.
-  const SampleGraph graph(round, uncertain_peers, samples[0], matches);
-  const auto has_further_exit = [&](const auto& element) {
-    const auto& [asn, node] = element;
-    return node.exit_count > (asn == origin ? 1 : 0);
-  };
-  if (const auto arrival = std::ranges::find_if(matches, is_arrival);
-      arrival == matches.end() || carries_copies(round, **arrival, samples) ||
-      graph.has_unobserved_edge(origin, wire::DIRECTION_OUT) ||
-      std::ranges::any_of(graph.get_nodes(), has_further_exit)) {
-    std::erase_if(returns, [&](const LinkObservation* match) {
-      return std::ranges::none_of(
-          exits, [&](const auto* exit) { return exit->link.id == match->link.id; });
-    });
-  }
-  if (returns.empty() || std::ranges::none_of(matches, is_arrival)) return false;
-  std::erase_if(matches, is_return);
-  return true;
 }
 
 }  // namespace
@@ -352,28 +344,34 @@ RoundPaths attribute_samples(const RoundResult& round) {
     samples_by_group[groups[sample]].push_back(sample);
   }
   // Only the first sample of each group has a value.
-  std::vector<std::optional<Matches>> matches(groups.size());
+  std::vector<std::optional<LinkMatches>> matches(groups.size());
   std::vector<uint32_t> match_counts(groups.size());
   for (const auto& [group, samples] : samples_by_group) matches[samples[0]].emplace();
   for (const auto& [asn, member] : round.get_members()) {
     for (const LinkObservation& link : member.links) {
       for (const uint32_t sample : link.matched_samples) {
         ++match_counts[sample];
-        if (matches[sample]) matches[sample]->push_back(&link);
+        if (matches[sample]) matches[sample]->push_back({&link});
       }
     }
   }
   std::map<EntryKey, Attribution> attributions;
   std::vector<bool> has_several_paths(groups.size());
+  IxpPeers ixp_peers;
   std::vector<bool> has_looped(groups.size());
   for (const auto& [group, samples] : samples_by_group) {
     const uint32_t sample = samples[0];
+    resolve_ixp_crossings(round, sample, *matches[sample]);
+    for (const LinkMatch& match : *matches[sample]) {
+      if (match.observation->kind == wire::LINK_KIND_IXP && !match.is_edge())
+        std::ranges::copy(samples, std::back_inserter(ixp_peers[match.get_link()][match.peer_asn]));
+    }
     if (remove_loop_matches(round, uncertain_peers, samples, *matches[sample])) {
       for (const uint32_t index : samples) has_looped[index] = true;
     }
     const SampleGraph graph(round, uncertain_peers, sample, *matches[sample]);
     const bool is_repeated = may_be_copies(samples, *matches[sample], repeats);
-    SamplePath path(graph, *matches[sample], repeats, match_counts, is_repeated);
+    SamplePath path(graph, *matches[sample], repeats, match_counts, samples.size(), is_repeated);
     if (path.has_several_paths()) {
       for (const uint32_t index : samples) has_several_paths[index] = true;
     }
@@ -388,7 +386,8 @@ RoundPaths attribute_samples(const RoundResult& round) {
     std::ranges::sort(attribution.samples);
     std::ranges::sort(attribution.repeated_samples);
   }
-  return {std::move(attributions), std::move(has_several_paths), std::move(has_looped)};
+  return {std::move(attributions), std::move(has_several_paths), std::move(ixp_peers),
+          std::move(has_looped)};
 }
 
 }  // namespace bifrost

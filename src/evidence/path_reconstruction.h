@@ -31,11 +31,15 @@ struct Attribution {
   Asn upstream_asn;                        // The member behind a boundary or an adjacent link.
 };
 
+// By IXP port and member: the samples that crossed between the two.
+using IxpPeers = std::map<DirectedLink, std::map<Asn, std::vector<uint32_t>>>;
+
 struct RoundPaths {
   // A sample has several first entries if identical packets entered on several links.
   std::map<EntryKey, Attribution> attributions;
   // By sample: its matches are those of copies that took different paths.
   std::vector<bool> has_several_paths;
+  IxpPeers ixp_peers;
   std::vector<bool> has_looped;  // By sample: a customer of the origin returned it.
 };
 

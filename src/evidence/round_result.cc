@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include "common/link_result.h"
 #include "common/protocol_limits.h"
 #include "packet/packet_identity.h"
 
@@ -19,7 +20,35 @@ std::vector<uint32_t> decode_indexes(const wire::IndexSet& indexes, size_t sampl
   return decode_index_set(indexes, sample_count).value_or(std::vector<uint32_t>{});
 }
 
+// A packet that a member diverts to its scrubber neither leaves nor enters that member.
+void remove_scrubber_passes(std::vector<LinkObservation>& links, size_t sample_count) {
+  std::vector<bool> is_diverted(sample_count);
+  double diverted_pps = 0;
+  std::erase_if(links, [&](const LinkObservation& link) {
+    if (link.kind != wire::LINK_KIND_SCRUBBER || link.is_inbound()) return false;
+    for (const uint32_t sample : link.matched_samples) is_diverted[sample] = true;
+    diverted_pps += link.get_offered_pps();
+    return true;
+  });
+  for (LinkObservation& link : links) {
+    if (link.kind != wire::LINK_KIND_SCRUBBER) continue;
+    for (std::vector<uint32_t>* samples : {&link.matched_samples, &link.unknown_samples})
+      std::erase_if(*samples, [&](uint32_t sample) { return is_diverted[sample]; });
+    if (link.rates.empty()) continue;
+    const double returned_pps = std::min(diverted_pps, link.get_offered_pps());
+    link.rates.front().set_offered_pps(link.get_offered_pps() - returned_pps);
+    diverted_pps -= returned_pps;
+  }
+}
+
 }  // namespace
+
+bool MemberObservation::has_unobserved_ixp_port(Direction direction, uint32_t sample) const {
+  return has_unprobed_ixp_links || std::ranges::any_of(links, [&](const LinkObservation& link) {
+           return link.kind == wire::LINK_KIND_IXP && link.link.direction == direction &&
+                  std::ranges::binary_search(link.unknown_samples, sample);
+         });
+}
 
 size_t MemberObservation::estimate_memory_size() const {
   size_t byte_count = 0;
@@ -48,7 +77,8 @@ RoundResult::RoundResult(Asn origin, WeightedSamples samples)
 }
 
 void RoundResult::add_answer(Asn responder, const wire::QueryAnswer& answer) {
-  MemberObservation member{.has_unprobed_edge_links = answer.has_unprobed_edge_links()};
+  MemberObservation member{.has_unprobed_edge_links = answer.has_unprobed_edge_links(),
+                           .has_unprobed_ixp_links = answer.has_unprobed_ixp_links()};
   for (const uint32_t peer : answer.unprobed_peer_asns()) member.unprobed_peers.insert(Asn{peer});
   for (const wire::ParallelLink& link : answer.parallel_links()) {
     std::optional<LinkId>& probed_link = member.circuits[Asn{link.peer_asn()}][link.circuit_id()];
@@ -59,14 +89,13 @@ void RoundResult::add_answer(Asn responder, const wire::QueryAnswer& answer) {
     for (const wire::DirectionResult& result : link.results()) {
       LinkObservation& observation = member.links.emplace_back(LinkObservation{
           .link = {responder, LinkId{link.link()}, result.direction()},
-          .kind = link.kind(),
-          .peer_asn = Asn{link.peer_asn()},
+          .kind = get_link_kind(link),
+          .peer_asn = get_peer_asn(link),
           .unknown_samples = decode_indexes(result.unknown(), get_sample_count()),
           .expected_false_matches = result.expected_false_matches(),
           .window_expected_false_matches = result.window_expected_false_matches(),
           .has_gap = !result.gaps().empty(),
       });
-      member.link_indexes.emplace(observation.link, member.links.size() - 1);
       if (result.has_rates()) {
         observation.rates.push_back(result.rates());
         std::ranges::copy(result.further_rates(), std::back_inserter(observation.rates));
@@ -79,6 +108,9 @@ void RoundResult::add_answer(Asn responder, const wire::QueryAnswer& answer) {
                      observation);
     }
   }
+  remove_scrubber_passes(member.links, get_sample_count());
+  for (size_t index = 0; index < member.links.size(); ++index)
+    member.link_indexes.emplace(member.links[index].link, index);
   members_.emplace(responder, std::move(member));
 }
 

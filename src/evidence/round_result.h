@@ -21,6 +21,10 @@ struct DirectedLink {
   auto operator<=>(const DirectedLink&) const = default;
 };
 
+inline Direction reverse_direction(Direction direction) {
+  return direction == wire::DIRECTION_IN ? wire::DIRECTION_OUT : wire::DIRECTION_IN;
+}
+
 template <typename Message>
 DirectedLink get_directed_link(const Message& message) {
   return {Asn{message.asn()}, LinkId{message.link()}, message.direction()};
@@ -49,7 +53,13 @@ struct LinkObservation {
   std::vector<wire::RateReport> rates;
 
   double get_offered_pps() const { return rates.empty() ? 0 : rates.front().offered_pps(); }
+  double get_peak_pps() const { return rates.empty() ? 0 : rates.front().peak_pps(); }
+  double get_mean_ttl() const { return rates.empty() ? 0 : rates.front().mean_ttl(); }
   bool is_edge() const { return kind != wire::LINK_KIND_MEMBER; }
+  // True if the link may also carry packets that entered the alliance elsewhere.
+  bool has_transit() const {
+    return !is_inbound() || kind == wire::LINK_KIND_MEMBER || kind == wire::LINK_KIND_IXP;
+  }
   bool is_inbound() const { return link.direction == wire::DIRECTION_IN; }
   bool is_peer_link(Direction direction, Asn peer) const {
     return !is_edge() && link.direction == direction && peer_asn == peer;
@@ -60,13 +70,17 @@ struct LinkObservation {
 using Circuits = std::map<std::string, std::optional<LinkId>>;
 
 struct MemberObservation {
+  // A scrubber's links have only the inbound direction, and only the samples that the member did
+  // not send to a scrubber itself. Those come from one outside the member.
   std::vector<LinkObservation> links;
   std::map<DirectedLink, size_t> link_indexes;  // Into `links`.
   bool has_unprobed_edge_links = false;
+  bool has_unprobed_ixp_links = false;
   std::set<Asn> unprobed_peers;
   std::map<Asn, Circuits> circuits;
   std::shared_ptr<void> memory_charge;
 
+  bool has_unobserved_ixp_port(Direction direction, uint32_t sample) const;
   size_t estimate_memory_size() const;
 };
 
@@ -80,6 +94,10 @@ class RoundResult {
     members_.at(responder).memory_charge = std::move(charge);
   }
   void remove_answer(Asn responder) { members_.erase(responder); }
+
+  // The answers were given after this time.
+  TimePoint get_query_time() const { return query_time_; }
+  void set_query_time(TimePoint time) { query_time_ = time; }
 
   Asn get_origin() const { return origin_; }
   const WeightedSamples& get_samples() const { return samples_; }
@@ -105,6 +123,7 @@ class RoundResult {
                       LinkObservation& observation);
 
   Asn origin_;
+  TimePoint query_time_ = TimePoint::min();
   WeightedSamples samples_;
   std::vector<uint64_t> input_hashes_;
   std::vector<uint32_t> first_equal_samples_;  // Index of the first sample with the same input.

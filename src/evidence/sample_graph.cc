@@ -30,21 +30,21 @@ bool is_above_noise(const LinkObservation* link) {
 }
 
 SampleGraph::SampleGraph(const RoundResult& round, const UncertainPeers& uncertain_peers,
-                         uint32_t sample, std::span<const LinkObservation* const> matches)
+                         uint32_t sample, std::span<const LinkMatch> matches)
     : round_(round), uncertain_peers_(uncertain_peers), sample_(sample) {
-  for (const LinkObservation* match : matches) {
-    PathNode& node = nodes_[match->link.asn];
+  for (const LinkMatch& match : matches) {
+    PathNode& node = nodes_[match.get_asn()];
     node.matches.push_back(match);
-    if (match->is_edge()) ++(match->is_inbound() ? node.entry_count : node.exit_count);
+    if (match.is_edge()) ++(match.is_inbound() ? node.entry_count : node.exit_count);
   }
   for (auto& [asn, node] : nodes_) node.is_contradicted = is_contradicted(asn, node);
-  for (const LinkObservation* match : matches) {
-    if (!match->is_edge()) add_crossing(*match);
+  for (const LinkMatch& match : matches) {
+    if (!match.is_edge()) add_crossing(match);
   }
 }
 
-void SampleGraph::add_crossing(const LinkObservation& match) {
-  const Asn asn = match.link.asn;
+void SampleGraph::add_crossing(const LinkMatch& match) {
+  const Asn asn = match.get_asn();
   const Asn peer = match.peer_asn;
   PathNode& node = nodes_.at(asn);
   if (match.is_inbound()) {
@@ -77,8 +77,8 @@ bool SampleGraph::has_edge_gap(Asn asn, Direction direction) const {
 
 bool SampleGraph::has_peer_match(Asn asn, Direction direction, Asn peer) const {
   const auto node = nodes_.find(asn);
-  return node != nodes_.end() && std::ranges::any_of(node->second.matches, [&](const auto* match) {
-           return match->is_peer_link(direction, peer);
+  return node != nodes_.end() && std::ranges::any_of(node->second.matches, [&](const auto& match) {
+           return match.is_peer_link(direction, peer);
          });
 }
 
@@ -105,15 +105,15 @@ bool SampleGraph::may_cross_unobserved(Asn sender, Asn receiver) const {
 }
 
 bool SampleGraph::denies_crossing(Asn asn, Direction direction, Asn peer) const {
-  return !has_peer_match(asn, direction, peer) && !is_end_unobserved(asn, direction, peer);
+  return !has_peer_match(asn, direction, peer) && !is_end_unobserved(asn, direction, peer) &&
+         !round_.find_member(asn)->has_unobserved_ixp_port(direction, sample_);
 }
 
 bool SampleGraph::is_contradicted(Asn asn, const PathNode& node) const {
   std::set<Asn> checked_peers;
-  return std::ranges::any_of(node.matches, [&](const LinkObservation* match) {
-    const Asn peer = match->peer_asn;
-    if (!match->is_inbound() || match->is_edge() || !checked_peers.insert(peer).second)
-      return false;
+  return std::ranges::any_of(node.matches, [&](const LinkMatch& match) {
+    const Asn peer = match.peer_asn;
+    if (!match.is_inbound() || match.is_edge() || !checked_peers.insert(peer).second) return false;
     return denies_crossing(peer, wire::DIRECTION_OUT, asn) ||
            (nodes_.contains(peer) && has_peer_match(asn, wire::DIRECTION_OUT, peer) &&
             denies_crossing(peer, wire::DIRECTION_IN, asn));

@@ -8,9 +8,12 @@
 #include <span>
 #include <vector>
 
-#include "evidence/round_result.h"
+#include "evidence/link_match.h"
 
 namespace bifrost {
+
+inline constexpr double kMaxCountError =
+    0.1;  // Probes count the same packets over different seconds.
 
 // For each member, the peers with which it may share an unobserved link.
 using UncertainPeers = std::map<Asn, std::set<Asn>>;
@@ -23,7 +26,7 @@ bool is_above_noise(const LinkObservation* link);
 
 // A member that matched the sample, or that is at the far end of a link that did.
 struct PathNode {
-  std::vector<const LinkObservation*> matches;
+  LinkMatches matches;
   std::set<Asn> senders;
   std::set<Asn> receivers;
   int entry_count = 0;  // Inbound matches on edge links.
@@ -37,7 +40,9 @@ struct PathNode {
   int get_arrival_count() const { return entry_count + static_cast<int>(senders.size()); }
   int get_departure_count() const { return exit_count + static_cast<int>(receivers.size()); }
   // True if the node has one match, which may be false.
-  bool may_be_noise() const { return matches.size() == 1 && !is_above_noise(matches[0]); }
+  bool may_be_noise() const {
+    return matches.size() == 1 && !is_above_noise(matches[0].observation);
+  }
   bool is_credible() const { return !is_contradicted && !may_be_noise(); }
 };
 
@@ -45,8 +50,9 @@ class SampleGraph {
  public:
   // `round` and `uncertain_peers` must outlive the graph.
   SampleGraph(const RoundResult& round, const UncertainPeers& uncertain_peers, uint32_t sample,
-              std::span<const LinkObservation* const> matches);
+              std::span<const LinkMatch> matches);
 
+  const RoundResult& get_round() const { return round_; }
   Asn get_origin() const { return round_.get_origin(); }
   const std::map<Asn, PathNode>& get_nodes() const { return nodes_; }
 
@@ -56,6 +62,9 @@ class SampleGraph {
   bool has_unobserved_edge(Asn asn, Direction direction) const {
     return has_unprobed_edge(asn) || has_edge_gap(asn, direction);
   }
+
+  // True if every link of `asn` to `peer` answered that it has not seen the sample in `direction`.
+  bool denies_crossing(Asn asn, Direction direction, Asn peer) const;
 
   // Returns the node `asn` and those that its matched links lead to.
   std::set<Asn> find_downstream_members(Asn asn) const;
@@ -67,9 +76,8 @@ class SampleGraph {
   bool has_peer_match(Asn asn, Direction direction, Asn peer) const;
   bool is_end_unobserved(Asn asn, Direction direction, Asn peer) const;
   bool may_cross_unobserved(Asn sender, Asn receiver) const;
-  bool denies_crossing(Asn asn, Direction direction, Asn peer) const;
   bool is_contradicted(Asn asn, const PathNode& node) const;
-  void add_crossing(const LinkObservation& match);
+  void add_crossing(const LinkMatch& match);
   std::set<Asn> find_silent_members() const;
 
   const RoundResult& round_;

@@ -140,6 +140,7 @@ void IncidentDriver::run_step() {
   reconcile_limits();
   if (is_urgent()) urgent_time_ = now;
   history_.remove_expired(now);
+  for (SampleStream* stream : streams_) stream->window.advance_time(now);
 
   SampleStream& stream =
       *std::ranges::min(streams_, {}, [&](const auto* each) { return get_due_time(*each); });

@@ -121,7 +121,8 @@ void EvidenceChecker::exclude_inbound_samples(const Lease& lease, const Evidence
                                               wire::EvidenceRequest request, Callback on_done) {
   std::vector<LinkId> probed_links;
   for (const Link& link : probes_.get_links()) {
-    if (link.probe) probed_links.push_back(link.id);
+    // A scrubber returns packets that the member has sent to it.
+    if (link.probe && !link.is_scrubber()) probed_links.push_back(link.id);
   }
   wire::LookupRequest lookup;
   *lookup.mutable_reference() = request.reference();

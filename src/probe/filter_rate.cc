@@ -94,7 +94,8 @@ void FilterRate::fill_report(TimePoint reference_time, wire::RateReport& report)
   TrafficCount total;
   for (const CountedSlice& slice : std::views::reverse(slices_)) {
     if (second.duration < kMinSecondDuration) second.add_earlier_slice(slice);
-    total += slice.count;
+    // An estimated slice has the TTLs of single packets.
+    if (slice.is_exact || !second.is_exact || total.packet_count == 0) total += slice.count;
   }
   if (second.duration > 0s) {
     const double seconds = std::max(second.get_arrival_seconds(), kMinOfferedSeconds);

@@ -21,35 +21,28 @@ from support.enforcement import (
     list_leases,
     wait_for_leases,
 )
-from support.lab import BIN_DIRECTORY, CRASH_PATTERN, Manager, run_program, wait_until
+from support.lab import CRASH_PATTERN, wait_until
 from support.packets import build_pcap
+from support.router_alliance import RouterAlliance
 
 ASNS = {"a": 64512, "b": 64513, "c": 64514, "d": 64515}
 # Each link's upstream and downstream end. An interface is named after the far end.
 LINKS = [("a", "victim"), ("b", "a"), ("c", "b"), ("d", "b"), ("attacker", "c"), ("client", "d")]
-API_URL = "http://127.0.0.1:7480"
 FLOOD_PPS = 4000
 FLOOD_DURATION_S = 200
 
 
-class Network:
+class Network(RouterAlliance):
     def __init__(self, create_namespace, directory, is_ipv6):
-        self.directory = directory
+        super().__init__(create_namespace, directory, ASNS, sorted({*sum(LINKS, ())}))
         self.is_ipv6 = is_ipv6
-        self.nodes = {name: create_namespace() for name in sorted({*sum(LINKS, ())})}
         self.victim_address = self.get_address(0, 2).ip
-        self.daemons = []
 
     def get_address(self, link_index, host):
         pattern = "2001:db8:{}::{}/48" if self.is_ipv6 else "198.18.{}.{}/24"
         return ipaddress.ip_interface(pattern.format(link_index, host))
 
     def create_links(self):
-        for namespace in self.nodes.values():
-            namespace.run("sysctl net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1")
-            for scope in ("all", "default"):
-                namespace.run(f"sysctl net.ipv4.conf.{scope}.rp_filter=0")
-                namespace.run(f"sysctl net.ipv6.conf.{scope}.accept_dad=0")
         for index, (upstream, downstream) in enumerate(LINKS):
             near, far = self.nodes[upstream], self.nodes[downstream]
             near.add_veth(f"to-{downstream}", far, f"to-{upstream}")
@@ -64,17 +57,8 @@ class Network:
         self.nodes["c"].run(f"ip link set dev to-attacker address {ROUTER_MAC}")
 
     def create_members(self, switch):
-        """Configures each router as a member. The managers talk through a bridge in `switch`."""
-        switch.run("ip link add name control up type bridge")
-        for number, (name, asn) in enumerate(ASNS.items(), 1):
-            switch.add_veth(f"to-{name}", self.nodes[name], "control")
-            switch.run(f"ip link set dev to-{name} master control")
-            self.nodes[name].run(f"ip address add 192.0.2.{number}/24 dev control")
-            prefix = f"--prefix {self.get_address(0, 0).network}" if name == "a" else ""
-            self.run_command(
-                f"member init -d {name} --asn {asn} --name {name} --contact noc@{name}.example"
-                f" --manager 192.0.2.{number}:7400 {prefix}"
-            )
+        self.initialize_members(switch, self.get_address(0, 0).network)
+        for name in ASNS:
             for (peer,) in (set(link) - {name} for link in LINKS if name in link):
                 kind = f"member --peer-asn {ASNS[peer]}" if peer in ASNS else "customer"
                 link = "-".join(sorted((name, peer)))
@@ -83,30 +67,6 @@ class Network:
                 )
         with open(self.directory / "a/probe-a-victim.toml", "a") as config:
             config.write(f"[detector]\nthreshold_pps = {FLOOD_PPS // 4}\n")
-        self.run_command("alliance keygen signer.key")
-        self.run_command("alliance create signer.pub")
-        self.run_command("roster add " + " ".join(f"{name}/member.toml" for name in ASNS))
-        self.run_command("roster sign --key signer.key")
-
-    def start_daemons(self):
-        for name in ASNS:
-            self.run_command(f"roster install roster.toml --trust alliance.toml -d {name}")
-            for role in ("probe", "enforcer", "manager"):
-                for config in (self.directory / name).glob(f"{role}*.toml"):
-                    command = [BIN_DIRECTORY / "bifrost", role, "--config", config]
-                    self.daemons.append(self.nodes[name].start(command, config.with_suffix(".log")))
-        for name in ASNS:
-            with self.nodes[name].enter():
-                self.get_manager(name).wait_until_ready()
-
-    def run_command(self, command):
-        result = run_program("bifrost", *command.split(), cwd=self.directory)
-        assert result.returncode == 0, result.stderr
-
-    def get_manager(self, name):
-        """The result works only inside the member's namespace."""
-        token_file = self.directory / name / "manager/operator.token"
-        return Manager({"pid": None, "target": name, "api_url": API_URL, "token_file": token_file})
 
     def start_flood(self, flags=0x02, source_count=100):
         """Replays segments, by default SYNs, whose sources are in the victim's own prefix."""

@@ -55,9 +55,8 @@ void record_boundary_flood(const LeaseIndex& lease_index, Verdicts& verdicts,
       passed_pps += std::max(lease.get_total_pps(), lease.status->limit().rate_pps());
   }
   if (entry.traffic[group_index].get_rate_pps() <= kMinEvasionFactor * passed_pps) return;
-  const Asn next_asn =
-      stream.window.get_rounds().back().result->find_link(entry.key.link)->peer_asn;
-  verdicts.boundary_floods[{entry.key.link.asn, next_asn}].insert(filter);
+  for (const Asn next_asn : stream.window.get_rounds().back().list_peers(entry.key.link))
+    verdicts.boundary_floods[{entry.key.link.asn, next_asn}].insert(filter);
 }
 
 bool may_limit(const PlanInput& input, const Verdicts& verdicts, const ConfirmedEntry& entry,

@@ -35,8 +35,9 @@ std::optional<Assessment> assess_lease(const PlanInput& input, const Verdicts& v
   // A plain rule also stands in for the signatures that have no rule on the link.
   for (const TrafficGroup& group : groups) {
     if (group.is_proven || (key.rule != group.filter && key.rule != group.plain_filter)) continue;
-    const double own_fraction =
-        has_transit(key.link, placement) ? get_own_fraction(input, key.link, group.filter) : 1;
+    const double own_fraction = has_transit(input.streams, key.link, placement)
+                                    ? get_own_fraction(input, key.link, group.filter)
+                                    : 1;
     Assessment assessment = assess_group(
         input, key.link, groups, group, {},
         own_fraction * input.streams.front()->get_unproven_fraction(key.link, group.filter), true);
@@ -179,7 +180,8 @@ std::optional<DesiredLimit> keep_limit(const PlanInput& input, const Verdicts& v
   if (!count || lacks_samples ||
       (assessment &&
        (!assessment->count || (assessment->decision.is_provisional && !lacks_flood))) ||
-      (desired.evidence == nullptr && has_transit(key.link, desired.limit.placement()))) {
+      (desired.evidence == nullptr &&
+       has_transit(input.streams, key.link, desired.limit.placement()))) {
     desired.limit = lease.requested;
     apply_operator_rate(input, key, desired.limit);
   }

@@ -30,14 +30,15 @@ bool has_wider_vector(const TrafficFilter& wider, const TrafficFilter& rule) {
          (rule.vector == wire::VECTOR_FRAGMENT || may_overlap(wider, rule));
 }
 
-OverlapCandidates list_candidates(const DesiredLimits& limits, const LimitKey& key) {
+OverlapCandidates list_candidates(std::span<SampleStream* const> streams,
+                                  const DesiredLimits& limits, const LimitKey& key) {
   OverlapCandidates candidates;
   for (auto other = limits.lower_bound({key.link});
        other != limits.end() && other->first.link == key.link; ++other) {
     if (has_wider_vector(other->first.rule, key.rule))
       candidates.wider_limits.push_back(&other->first);
   }
-  if (!has_transit(key.link, limits.at(key).limit.placement())) return candidates;
+  if (!has_transit(streams, key.link, limits.at(key).limit.placement())) return candidates;
   for (const LimitKey& other : limits | std::views::keys) {
     if (other.link == key.link || !other.rule.destination.overlaps(key.rule.destination)) continue;
     LimitKeys& keys = candidates.upstream_limits[other.link];
@@ -194,10 +195,21 @@ bool has_transit(const DirectedLink& link, wire::Placement placement) {
   return link.direction == wire::DIRECTION_OUT || placement == wire::PLACEMENT_FALLBACK;
 }
 
+bool has_transit(std::span<SampleStream* const> streams, const DirectedLink& link,
+                 wire::Placement placement) {
+  for (const SampleStream* stream : streams) {
+    for (const EvidenceWindow::Round& round : stream->window.get_rounds()) {
+      const LinkObservation* observation = round.result->find_link(link);
+      if (observation != nullptr && observation->has_transit()) return true;
+    }
+  }
+  return has_transit(link, placement);
+}
+
 void measure_overlaps(std::span<SampleStream* const> streams, const LeaseSet& leases,
                       const LinkCounts& counts, TimePoint now, DesiredLimits& limits) {
   for (auto& [key, limit] : limits) {
-    const OverlapCandidates candidates = list_candidates(limits, key);
+    const OverlapCandidates candidates = list_candidates(streams, limits, key);
     if (candidates.wider_limits.empty() && candidates.upstream_limits.empty()) continue;
     const TrackedLease* lease = leases.find_counted_lease(key);
     limit.overlaps = update_overlaps(lease == nullptr ? LimitOverlaps() : lease->overlaps, key,

@@ -9,6 +9,9 @@ namespace bifrost {
 
 // Such a link also carries packets that entered the alliance elsewhere.
 bool has_transit(const DirectedLink& link, wire::Placement placement);
+// Also true for an IXP port or a member link that the rounds of `streams` show.
+bool has_transit(std::span<SampleStream* const> streams, const DirectedLink& link,
+                 wire::Placement placement);
 
 // Sets the `overlaps` of each of `limits`. The victim's own stream is the first of `streams`.
 void measure_overlaps(std::span<SampleStream* const> streams, const LeaseSet& leases,

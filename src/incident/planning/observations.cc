@@ -101,7 +101,7 @@ double get_count_fraction(const PlanInput& input, const SampleStream& stream,
                           const ConfirmedEntry& entry, size_t group_index) {
   const TrafficFilter& filter = stream.found_groups[group_index].filter;
   const DirectedLink& link = entry.key.link;
-  if (!has_transit(link, get_placement(entry.key.kind))) return 1;
+  if (!has_transit(input.streams, link, get_placement(entry.key.kind))) return 1;
   const bool is_relayed = entry.has_reentries || entry.key.kind == EntryKind::kAdjacent;
   const double own_fraction = is_relayed ? 1 : get_own_fraction(input, link, filter);
   if (input.leases.find_enforced_lease({link, filter}) != nullptr) return own_fraction;
@@ -129,7 +129,7 @@ LinkTraffic build_traffic(const PlanInput& input, const LeaseIndex& lease_index,
                           const SampleStream& stream, const ConfirmedEntry& entry,
                           size_t group_index) {
   LinkTraffic traffic = entry.traffic[group_index];
-  traffic.has_transit = has_transit(entry.key.link, get_placement(entry.key.kind));
+  traffic.has_transit = has_transit(input.streams, entry.key.link, get_placement(entry.key.kind));
   const GroupEvidence& evidence = entry.groups[group_index];
   const bool has_outage = input.streams.front()->shows_outage(entry.key.link, evidence, traffic);
   traffic.has_stalled_handshakes |= has_outage;

@@ -6,13 +6,13 @@
 
 #include "common/protocol_limits.h"
 #include "evidence/link_map.h"
+#include "evidence/routing_loops.h"
 
 namespace bifrost {
 
 namespace {
 
 constexpr double kMinTallySeconds = 0.1;
-constexpr double kMaxLoopPassCount = 128;  // Each pass decrements the TTL at two routers.
 
 bool is_first_entry(const EntryKey& key) {
   return key.kind == EntryKind::kIngress || key.kind == EntryKind::kBoundary;
@@ -134,7 +134,8 @@ std::map<DirectedLink, double> get_unsampled_rates(const RoundResult& round) {
   std::map<DirectedLink, double> rates;
   for (const MemberObservation& member : round.get_members() | std::views::values) {
     for (const LinkObservation& link : member.links) {
-      if (link.is_edge() && link.is_inbound() && link.matched_samples.size() < kMinGroupSampleCount)
+      if (!link.has_transit() && link.kind != wire::LINK_KIND_SCRUBBER &&
+          link.matched_samples.size() < kMinGroupSampleCount)
         rates[link.link] = link.get_offered_pps();
     }
   }
@@ -201,7 +202,7 @@ void EntryRates::add_round(const EvidenceWindow& window, const RoundOutcome& out
     const LinkObservation* observation = outcome.result->find_link(link);
     LinkTally& counts = tally.links[link];
     double count = pps * tally.duration_s;
-    if (observation != nullptr && !(observation->is_edge() && observation->is_inbound())) {
+    if (observation != nullptr && observation->has_transit()) {
       const double matched_count = sum_weights(observation->matched_samples);
       const double transit_count = matched_count - counts.packet_count;
       if (transit_count > 0) count -= transit_count * (has_rates ? 1 : count / matched_count);

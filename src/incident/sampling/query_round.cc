@@ -205,6 +205,7 @@ void run_query_round(EventLoop& loop, Requester& requester, RoundRequest request
                      std::shared_ptr<RoundResult> result,
                      std::function<void(const RoundOutcome&)> on_outcome) {
   const TimePoint now = loop.now();
+  if (!request.resumed_round) result->set_query_time(now);
   wire::Request message;
   message.set_priority(request.priority);
   message.set_incident_id(request.incident_id);

@@ -44,7 +44,8 @@ struct VictimMonitor::Survey {
   size_t failure_count = 0;
   double offered_pps = 0;
   double peak_pps = 0;
-  double packet_count = 0;  // In the sampled interval.
+  double packet_count = 0;   // In the sampled interval.
+  bool is_diverted = false;  // The responses are those of the links to a scrubber.
   SurveyCallback on_done;
 
   void add_response(const SamplingPoint& point, Result<wire::SampleResponse> response) {
@@ -93,9 +94,8 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
   start_time_ = std::clamp(request_.end_time ? loop_.now() - kMaxFloodSampleAge : sampled_through_,
                            start_time_, end_time_);
   if (request_.max_sample_count == 0 && !active_points_.empty()) {
-    const auto finish = active_points_[0].second == wire::DIRECTION_OUT
-                            ? &VictimMonitor::finish_outbound_measurement
-                            : &VictimMonitor::finish_measurement;
+    const auto finish = samples_arrivals() ? &VictimMonitor::finish_measurement
+                                           : &VictimMonitor::finish_outbound_measurement;
     return survey_points(active_points_, 0, std::bind_front(finish, this));
   }
   survey_points(
@@ -126,8 +126,9 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
                         // Answers to forged sources may leave on another link than their SYNs
                         // entered.
                         const bool lacks_answers =
+                            inbound.is_diverted ||
                             kept->sum_incomplete_pps() >
-                            kMinInboundRateRatio * inbound.sum_incomplete_pps();
+                                kMinInboundRateRatio * inbound.sum_incomplete_pps();
                         combine_surveys(inbound, lacks_answers ? *kept : inbound);
                       });
       });
@@ -179,10 +180,7 @@ bool VictimMonitor::prefers_inbound(const Survey& inbound, const Survey& outboun
        has_surplus(inbound.offered_pps, outbound.offered_pps)) ||
       missed_count > std::max(min_count, outbound.packet_count)) {
     // Traffic that arrives on an unprobed link passes only the outbound probes.
-    const bool has_unprobed_arrival = std::ranges::any_of(
-        probes_.get_links(),
-        [](const Link& link) { return link.kind != wire::LINK_KIND_CUSTOMER && !link.probe; });
-    return is_inbound_turn_ || request_.end_time || !has_unprobed_arrival ||
+    return is_inbound_turn_ || request_.end_time || !has_unprobed_arrival() ||
            outbound.packet_count == 0;
   }
   // Traffic that the inbound probes miss can offset what leaves on an unprobed link.
@@ -218,10 +216,46 @@ std::vector<VictimMonitor::SamplingPoint> VictimMonitor::get_points(Direction di
   std::vector<SamplingPoint> points;
   for (const Link& link : probes_.get_links()) {
     if (link.probe && (direction == wire::DIRECTION_IN || link.is_edge())) {
-      points.emplace_back(link.id, direction);
+      points.emplace_back(link.id, link.is_scrubber() ? wire::DIRECTION_OUT : direction);
     }
   }
   return points;
+}
+
+bool VictimMonitor::is_diversion(const SamplingPoint& point) const {
+  return std::ranges::any_of(probes_.get_links(), [&](const Link& link) {
+    return link.is_scrubber() && link.id == point.first;
+  });
+}
+
+bool VictimMonitor::has_unprobed_arrival() const {
+  return std::ranges::any_of(probes_.get_links(), [](const Link& link) {
+    return link.kind != wire::LINK_KIND_CUSTOMER && !link.is_scrubber() && !link.probe;
+  });
+}
+
+bool VictimMonitor::samples_arrivals() const {
+  return !active_points_.empty() &&
+         (active_points_[0].second == wire::DIRECTION_IN || is_diversion(active_points_[0]));
+}
+
+// A diverted packet passes an inbound probe and a scrubber's, and must be counted once.
+void VictimMonitor::select_arrivals(Survey& survey) const {
+  if (std::ranges::none_of(survey.responses | std::views::keys,
+                           std::bind_front(&VictimMonitor::is_diversion, this))) {
+    return;
+  }
+  Survey inbound;
+  Survey diverted{.is_diverted = true};
+  for (auto& [point, response] : survey.responses)
+    (is_diversion(point) ? diverted : inbound).add_response(point, std::move(response));
+  Survey& selected =
+      inbound.responses.empty() || has_surplus(diverted.offered_pps, inbound.offered_pps) ? diverted
+                                                                                          : inbound;
+  selected.failure_count = survey.failure_count;
+  selected.point_count = selected.responses.size() + survey.failure_count;
+  selected.on_done = std::move(survey.on_done);
+  survey = std::move(selected);
 }
 
 void VictimMonitor::survey_points(const std::vector<SamplingPoint>& points, size_t max_sample_count,
@@ -245,7 +279,9 @@ void VictimMonitor::send_requests(const std::vector<SamplingPoint>& points,
     if (result && result->has_handshakes())
       flow_reports_[point.first].assign(result->flows().begin(), result->flows().end());
     survey->add_response(point, std::move(result));
-    if (survey->responses.size() + survey->failure_count == survey->point_count) survey->finish();
+    if (survey->responses.size() + survey->failure_count < survey->point_count) return;
+    select_arrivals(*survey);
+    survey->finish();
   };
   const bool is_poll = request.max_count() == 0 && !request.has_awaited_acks();
   for (const SamplingPoint& point : points) {
@@ -271,8 +307,10 @@ bool VictimMonitor::has_active_customer(const Survey& survey) const {
 bool VictimMonitor::is_complete(const Survey& survey) const {
   if (active_points_.empty()) return false;
   const std::vector<Link>& links = probes_.get_links();
-  if (active_points_[0].second == wire::DIRECTION_IN) {
-    return survey.responses.size() == links.size();
+  if (samples_arrivals()) {
+    return std::ranges::all_of(links, [&](const Link& link) {
+      return link.is_scrubber() || survey.responses.contains({link.id, wire::DIRECTION_IN});
+    });
   }
   // Any edge link may carry only a detour, while the victim's own link has no working probe.
   bool has_unobserved_edge = false;
@@ -307,7 +345,12 @@ void VictimMonitor::combine_surveys(const Survey& survey, const Survey& answerin
                                   precedes_limit};
   Measurement measurement = combine_responses(survey.list_useful_responses(), selection);
   const std::vector<const wire::SampleResponse*> responses = answering.list_useful_responses();
-  if (has_two_surveys) replace_handshakes(combine_responses(responses, selection), measurement);
+  if (has_two_surveys) {
+    const Measurement answers = combine_responses(responses, selection);
+    replace_handshakes(answers, measurement);
+    // A scrubber's links are idle in normal times, so they have no profile.
+    if (survey.is_diverted && answers.profile) measurement.profile = answers.profile;
+  }
   measurement.is_available = !survey.responses.empty();
   // A poll omits the links without traffic, which does not make them unobserved.
   is_complete_ = is_complete(survey) ||
@@ -319,8 +362,8 @@ void VictimMonitor::combine_surveys(const Survey& survey, const Survey& answerin
         failure_time_ == TimePoint::min() && survey.responses.size() >= survey.point_count;
   }
   WeightedSamples& samples = measurement.samples;
-  samples.is_partial = survey.failure_count > 0;
-  if (!active_points_.empty() && active_points_[0].second == wire::DIRECTION_IN) {
+  samples.is_partial = survey.failure_count > 0 || (samples_arrivals() && has_unprobed_arrival());
+  if (samples_arrivals()) {
     samples.widen_errors({.error_after = kMaxForwardingDelay});
   }
   if (request_.max_sample_count > 0 && !request_.end_time && measurement.is_available) {

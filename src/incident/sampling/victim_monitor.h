@@ -1,7 +1,8 @@
 // Measures and samples, at the member's own probes, the traffic that reaches an incident's victim.
 // The outbound direction of the edge links shows exactly that traffic. If the victim's link has no
 // working probe, or the member filters the flood before that link, the inbound direction of all
-// links stands in for it.
+// links stands in for it. If those miss what the member diverts to a scrubber, the links to the
+// scrubber do.
 #pragma once
 
 #include <functional>
@@ -55,6 +56,11 @@ class VictimMonitor {
   TimePoint get_handshake_start() const;
   wire::SampleRequest build_request(size_t max_sample_count) const;
   std::vector<SamplingPoint> get_points(Direction direction) const;
+  bool is_diversion(const SamplingPoint& point) const;
+  bool has_unprobed_arrival() const;
+  // True if the latest samples were taken before the member's filters.
+  bool samples_arrivals() const;
+  void select_arrivals(Survey& survey) const;
   void survey_points(const std::vector<SamplingPoint>& points, size_t max_sample_count,
                      SurveyCallback on_done);
   void send_requests(const std::vector<SamplingPoint>& points, wire::SampleRequest request,

@@ -2,13 +2,14 @@
 
 #include <gtest/gtest.h>
 
+#include "common/link_result.h"
 #include "tests/unit/evidence/test_rounds.h"
 
 namespace bifrost {
 namespace {
 
 // The members are a (the origin) to d. "x-y" is a member link; any longer name is an edge link of
-// x.
+// x. "x-ix" is its IXP port, and "x-dirty" and "x-clean" lead to a scrubber.
 class PathReconstructionTest : public testing::Test {
  protected:
   using Names = std::set<std::string>;
@@ -55,6 +56,7 @@ class PathReconstructionTest : public testing::Test {
   std::map<std::string, double> rates_pps_;
   size_t repeated_sample_count_ = 0;  // These match in a second bucket.
 
+  bool omits_exact_kinds_ = false;  // As a requester of protocol revision 1 reads the answers.
   size_t sample_count_ = 20;
 
  private:
@@ -72,6 +74,7 @@ class PathReconstructionTest : public testing::Test {
         answer.add_unprobed_peer_asns(get_asn(get_peer(end, member)).value);
       } else {
         answer.set_has_unprobed_edge_links(true);
+        if (end.substr(1).starts_with("-ix")) answer.set_has_unprobed_ixp_links(true);
       }
     }
     for (const auto& [end, ttl] : ttls_) {
@@ -82,6 +85,13 @@ class PathReconstructionTest : public testing::Test {
         answer.mutable_links()->rbegin()->set_kind(wire::LINK_KIND_MEMBER);
         answer.mutable_links()->rbegin()->set_peer_asn(get_asn(get_peer(name, member)).value);
       }
+      if (name.ends_with("-ix") || name.ends_with("-dirty") || name.ends_with("-clean")) {
+        const LinkKind kind =
+            name.ends_with("-ix") ? wire::LINK_KIND_IXP : wire::LINK_KIND_SCRUBBER;
+        set_link_kind({.kind = kind, .owner_asn = get_asn(member)},
+                      *answer.mutable_links()->rbegin());
+      }
+      if (omits_exact_kinds_) answer.mutable_links()->rbegin()->clear_exact_kind();
       result.set_direction(direction);
       result.mutable_rates()->set_mean_ttl(ttl);
       if (rates_pps_.contains(name)) result.mutable_rates()->set_offered_pps(rates_pps_.at(name));
@@ -229,6 +239,70 @@ TEST_F(PathReconstructionTest, CopyMayTakeUnobservedLink) {
   add_path({"c-edge", "a-c", "a-victim"});
   add_path({"c-edge", "b-c", "a-b", "a-victim"});
   EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"c-edge@c"});
+}
+
+TEST_F(PathReconstructionTest, CrossingsOfAnIxpAreNoReentries) {
+  add_path({"c-edge", "c-ix", "b-ix", "b-ix", "a-ix", "a-victim"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"c-edge@c"});
+  EXPECT_EQ(find_entries(EntryKind::kReentry), Names{});
+  EXPECT_EQ(find_entries(EntryKind::kAdjacent), Names{"b-ix@b"});
+}
+
+TEST_F(PathReconstructionTest, NonMembersPacketEntersAtItsFirstIxpPort) {
+  add_path({"c-ix", "c-ix", "b-ix", "b-ix", "a-ix", "a-victim"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"c-ix@c"});
+  EXPECT_EQ(find_entries(EntryKind::kReentry), Names{});
+}
+
+TEST_F(PathReconstructionTest, DownstreamIxpExitDoesNotExplainAnEntry) {
+  add_path({"c-ix", "b-c", "b-ix", "a-edge", "a-victim"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"c-ix@c"});
+  EXPECT_EQ(find_entries(EntryKind::kReentry), Names{"a-edge@a"});
+}
+
+TEST_F(PathReconstructionTest, OneProbedPortShowsACrossing) {
+  add_path({"b-edge", "b-ix", "a-ix", "a-victim"});
+  for (const char* end : {"a-ix@a", "b-ix@b"}) {
+    unprobed_ends_ = {end};
+    EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"b-edge@b"}) << end;
+    EXPECT_EQ(find_entries(EntryKind::kReentry), Names{}) << end;
+  }
+}
+
+TEST_F(PathReconstructionTest, UnprobedPortOfAMemberWithoutMatchesExplainsNoEntry) {
+  unprobed_ends_ = {"b-ix@b"};
+  add_path({"a-ix", "a-victim"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"a-ix@a"});
+}
+
+TEST_F(PathReconstructionTest, MemberLinkIsTheEntryOfPacketsThatItsPeerDenies) {
+  add_path({"b-edge", "a-b", "a-victim"});
+  std::erase_if(ttls_, [](const auto& each) { return std::get<char>(each.first) == 'b'; });
+  rates_pps_["a-b"] = 1000;
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"a-b@a"});
+  unprobed_ends_ = {"b-edge@b"};  // One failed mirror now explains the matches too.
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{});
+  EXPECT_EQ(find_entries(EntryKind::kBoundary), Names{"a-b@a"});
+}
+
+TEST_F(PathReconstructionTest, ScrubberIsNoEntryForRequestersOfEitherRevision) {
+  for (const bool omits_exact_kinds : {false, true}) {
+    omits_exact_kinds_ = omits_exact_kinds;
+    ttls_.clear();
+    add_path({"c-edge", "b-c", "b-dirty", "b-clean", "a-b", "a-victim"});
+    EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"c-edge@c"});
+    EXPECT_EQ(find_entries(EntryKind::kReentry), Names{});
+    ttls_.clear();
+    unprobed_ends_ = {"b-edge@b"};
+    add_path({"b-clean", "a-b", "a-victim"});
+    EXPECT_EQ(find_entries(EntryKind::kIngress), Names{});
+  }
+}
+
+TEST_F(PathReconstructionTest, ScrubberDoesNotHideAnUnprobedEntry) {
+  unprobed_ends_ = {"b-edge@b"};
+  add_path({"b-edge", "b-dirty", "b-clean", "a-b", "a-victim"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"a-b@b"});
 }
 
 }  // namespace

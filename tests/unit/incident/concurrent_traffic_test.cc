@@ -48,9 +48,9 @@ class PeriodicBurstTest : public ConcurrentTrafficTest {
   }
 };
 
-TEST_F(PeriodicBurstTest, KnownIssuePeriodicBurstsHideAnUnprobedEntry) {
+TEST_F(PeriodicBurstTest, PeriodicBurstsHideNoUnprobedEntry) {
   run_flood_between_jobs(25'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_named_links(), Names{"a-b"}), "Which is: {}");
+  EXPECT_EQ(get_named_links(), Names{"a-b"});
 }
 
 TEST_F(PeriodicBurstTest, JobWithoutBurstsHidesNoUnprobedEntry) {

@@ -67,6 +67,36 @@ TEST_F(DetourTest, KnownIssueOtherPacketsTtlsExchangeIngressAndReentry) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_reentries(), Names{"d-edge3"}), R"({ "d-edge" })");
 }
 
+// The two paths of each pair have the same matches. Whichever entry is taken for the first, the
+// flood is limited, and only on links that carry it.
+class UnorderedEntriesTest : public DetourTest,
+                             public testing::WithParamInterface<IncidentTraffic::Path> {};
+
+TEST_P(UnorderedEntriesTest, FloodIsLimitedOnItsOwnLinks) {
+  has_third_edge_at_d_ = true;
+  unprobed_ends_ = {"b-edge@b"};
+  add_flow({"d-edge3", "a-d", "a-victim"}, 200).spec.headers.ttl = 255;
+  add_flow(kFromB, 200).spec.headers.ttl = 255;
+  start_alliance();
+  Flow& flood = add_flow(GetParam(), 4000);
+  flood.spec.headers.ttl = 30;
+  open_incident();
+  run_for(10s);
+  EXPECT_LT(measure_delivered_pps(flood, 10s), 100);
+  for (const Rule& rule : get_rules()) {
+    EXPECT_THAT(GetParam(), testing::Contains(rule.match.link.value));
+    EXPECT_THAT(rule.match.link.value, testing::HasSubstr("edge"));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Twins, UnorderedEntriesTest,
+    testing::Values(IncidentTraffic::Path{"d-edge", "d-edge2", "d-edge3", "a-d", "a-victim"},
+                    IncidentTraffic::Path{"d-edge3", "d-edge2", "d-edge", "a-d", "a-victim"},
+                    IncidentTraffic::Path{"b-edge", "b-c", "c-edge", "b-edge2", "a-b", "a-victim"},
+                    IncidentTraffic::Path{"b-edge2", "b-c", "c-edge", "b-edge", "a-b",
+                                          "a-victim"}));
+
 // The victim's router returns packets for unused addresses by its default route.
 class RoutingLoopTest : public DetourTest {
  protected:
@@ -171,17 +201,26 @@ TEST_F(RoutingLoopTest, SecondLinkThatReturnsThePacketsIsNoEntry) {
   EXPECT_EQ(get_named_links(), Names{"a-edge"});
 }
 
-// The packets may also have left on the link whose probe is down, and returned from a detour.
-TEST_F(RoutingLoopTest, KnownIssueSecondLinkOfALoopIsLimitedWhileAnEdgeProbeIsDown) {
+// The matches also fit packets that left on the link whose probe is down, and returned from a
+// detour.
+TEST_F(RoutingLoopTest, SecondLinkIsNoEntryWhileAnEdgeProbeIsDown) {
   has_second_victim_link_ = true;
   start_alliance();
   kill_probe("a-edge2@a");
   add_flow({"a-edge", "a-victim", "a-victim2", "a-victim", "a-victim2"}, 2000);
   open_incident();
   run_for(5s);
-  ASSERT_TRUE(get_limited_links().contains("a-edge"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{"a-edge"}),
-                          R"({ "a-edge", "a-victim2" })");
+  expect_limits_throughout({"a-edge"}, 90s);
+}
+
+TEST_F(RoutingLoopTest, DetourOverALinkWhoseProbeIsDownIsNoLoop) {
+  has_second_victim_link_ = true;
+  start_alliance();
+  kill_probe("a-edge2@a");
+  add_flow({"a-victim2", "a-edge2", "a-edge", "a-victim"}, 2000);
+  open_incident();
+  run_for(5s);
+  EXPECT_EQ(get_named_links(), Names{"a-victim2"});
 }
 
 TEST_F(RoutingLoopTest, CopiesFromAnotherCustomerAreNoLoop) {

@@ -67,6 +67,19 @@ TEST_F(StalledMirrorTest, FloodThatMovesToAnUnprobedLinkIsNamedWithinTheDeadline
   EXPECT_EQ(get_named_links(), (Names{"a-b", "b-edge"}));
 }
 
+TEST_F(IncidentTest, StalledMirrorBehindAnUnprobedMemberLinkNamesNoOutboundLink) {
+  unprobed_ends_ = {"a-edge@a", "a-b@a", "a-b@b"};
+  start_alliance();
+  add_flow(kFromB, 2000);
+  run_for(2s);
+  traffic_.hold_mirror("b-edge@b", true);
+  open_incident();
+  run_for(2s);
+  traffic_.hold_mirror("b-edge@b", false);
+  run_for(8s);
+  EXPECT_EQ(get_named_links(), Names{"b-edge"});
+}
+
 TEST_F(IncidentTest, PacketsThatAPeerSentOverAnUnprobedEndAreTransit) {
   unprobed_ends_ = {"a-edge@a", "a-b@a"};
   start_alliance();
