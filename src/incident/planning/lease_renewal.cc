@@ -100,7 +100,7 @@ bool may_starve_new_clients(const PlanInput& input, const Assessment& assessment
 TimePoint infer_unobserved_flood_time(const PlanInput& input, const TrackedLease& lease) {
   if (lease.count_time > input.now - kMaxShortCountGap) return TimePoint::min();
   const bool was_flooding = lease.flood_time >= lease.count_time - kEvidenceWindow;
-  if (!lease.status->has_dropped_packet_count()) {
+  if (!lease.status->has_dropped_packet_count() || lease.confirmed_expiry_time) {
     return was_flooding ? std::min(input.now, lease.count_time + kUnobservedHoldTime)
                         : TimePoint::min();
   }
