@@ -17,12 +17,8 @@ constexpr Duration kRegisterPollInterval = 50ms;
 // One batch at a time is in flight, so a catch-up delays other messages by at most this much.
 constexpr size_t kMaxRegisterBatchBytes = 256 << 10;
 
-int get_write_quorum(size_t node_count) {
+int get_majority(size_t node_count) {
   return static_cast<int>(node_count / 2 + 1);
-}
-
-int get_read_quorum(size_t node_count) {
-  return std::max(1, static_cast<int>(node_count) - get_write_quorum(node_count) + 1);
 }
 
 auto make_version_conflict(const std::string& key) {
@@ -74,7 +70,7 @@ bool RegisterReplica::has_quorum() const {
            const auto status = transport_.get_peer_status(voter);
            return entry != connections_.end() && entry->second.is_peer_caught_up &&
                   !entry->second.has_peer_write_error && status && status->is_responsive;
-         }) >= get_write_quorum(voters.size());
+         }) >= get_majority(voters.size());
 }
 
 void RegisterReplica::refresh(RefreshCallback on_done) {
@@ -184,7 +180,7 @@ std::vector<NodeId> RegisterReplica::list_voters() const {
 
 size_t RegisterReplica::get_catch_up_count() const {
   const size_t node_count = std::max<size_t>(1, list_voters().size());
-  return std::min<size_t>(get_read_quorum(node_count), node_count - 1);
+  return std::min(node_count - get_majority(node_count) + 1, node_count - 1);
 }
 
 // Returns the voters whose registers `peer` gets with the next complete message, as they were after
@@ -407,8 +403,7 @@ void RegisterReplica::complete_requests() {
   const std::vector<NodeId> voters = list_voters();
   std::vector<std::function<void()>> callbacks;
   requests_.remove_if([&](Request& request) {
-    WriteOutcome outcome{.required_count = request.is_write ? get_write_quorum(voters.size())
-                                                            : get_read_quorum(voters.size())};
+    WriteOutcome outcome{.required_count = get_majority(voters.size())};
     bool is_pending = false;
     for (const NodeId& voter : voters) {
       const Vote vote = get_vote(request, voter);

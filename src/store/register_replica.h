@@ -1,10 +1,11 @@
 // Replicates the registers between a member's managers and enforcers, with no leader. Each node
 // sends each connected node the registers that it may lack, so a change spreads over any path.
 //
-// Of N nodes, W = N/2 + 1 confirm a write and R = N - W + 1 complete a read. A node cannot tell an
-// old disk from a current one, so after each start it counts toward neither until it has read R
-// other nodes, or all others if there are fewer. Enforcers connect only to managers, and read the
-// other enforcers through them.
+// Of N nodes, W = N/2 + 1 confirm a write or complete a read. Two majorities intersect even if one
+// node was added or removed between them. A node cannot tell an old disk from a current one, so
+// after each start it counts toward neither until it has read N - W + 1 other nodes, or all others
+// if there are fewer. Enforcers connect only to managers, and read the other enforcers through
+// them.
 //
 // A node of protocol revision 1 has no registers. It is one of the N until it has connected, and
 // again from its upgrade, so the membership changes by one node at a time.

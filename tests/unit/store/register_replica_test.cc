@@ -158,6 +158,20 @@ TEST_F(RegisterTest, RemovedManagerDoesNotCountItself) {
   EXPECT_EQ(write_value(0, "a"), "unconfirmed");
 }
 
+// Manager 0 does not have the roster that has removed it.
+TEST_F(RegisterTest, UninformedRemovedManagerConfirmsOnlyWhatReachesTheOthers) {
+  get_replica(1).set_members({nodes[1].id, nodes[kEnforcer].id});
+  isolate_node(0);
+  isolate_node(1);
+  EXPECT_EQ(write_value(0, "a"), "unconfirmed");
+  set_connected(0, kEnforcer, true);
+  EXPECT_EQ(write_value(0, "b"), "confirmed");
+  kill_node(0);
+  connect_nodes();
+  EXPECT_TRUE(refresh_node(1));
+  EXPECT_EQ(get_value(1, "key"), "b");
+}
+
 TEST_F(RegisterTest, LargeMapArrivesInBatchesAndOnlyOnce) {
   size_t register_count = 0;
   network.set_interceptor([&](auto&, auto&, wire::Envelope& message) {
