@@ -2,6 +2,7 @@
 #include "api/merged_incident_search.h"
 #include "api/resources.h"
 #include "api/route.h"
+#include "api/versions.h"
 #include "common/text.h"
 #include "manager/manager.h"
 
@@ -13,6 +14,9 @@ constexpr size_t kMaxReportEventCount = 20'000;
 DecisionService::Callback make_decision_callback(const ApiCall& call) {
   return [reply = call.reply](const Result<DecisionOutcome>& outcome) {
     if (!outcome) return reply.send_error(outcome.error());
+    if (const std::optional<std::string>& message = outcome->storage_error) {
+      return reply.send([message] { return make_error_response(503, "unconfirmed", *message); });
+    }
     reply.send_json({{"leases", convert_all(outcome->leases, convert_lease)},
                      {"copy_count", outcome->copy_count},
                      {"stored_by_enforcer", outcome->is_stored_by_enforcer},
@@ -44,8 +48,10 @@ Result<> approve_lease(Manager& manager, const ApiCall& call) {
     condition.revocation_id = parse_unsigned(text->second, UINT64_MAX);
     if (!condition.revocation_id) return make_input_error("revocation_id must be an integer");
   }
-  manager.get_orders().get_decisions().approve_lease(
-      call.id, condition, call.token.name, make_decision_callback(call), call.arrival_time);
+  BIFROST_ASSIGN(const std::optional<Version> version,
+                 read_request_version(manager.get_registers(), manager.get_loop(), call));
+  manager.get_orders().get_decisions().approve_lease(call.id, condition, call.token.name,
+                                                     make_decision_callback(call), version);
   return {};
 }
 
@@ -109,14 +115,18 @@ Result<> get_abuse_report(Manager& manager, const ApiCall& call) {
 }
 
 Result<> revoke_lease(Manager& manager, const ApiCall& call) {
-  manager.get_orders().get_decisions().revoke_lease(
-      call.id, call.token.name, make_decision_callback(call), call.arrival_time);
+  BIFROST_ASSIGN(const std::optional<Version> version,
+                 read_request_version(manager.get_registers(), manager.get_loop(), call));
+  manager.get_orders().get_decisions().revoke_lease(call.id, call.token.name,
+                                                    make_decision_callback(call), version);
   return {};
 }
 
 Result<> revoke_all_leases(Manager& manager, const ApiCall& call) {
-  manager.get_orders().get_decisions().revoke_all_leases(
-      call.token.name, make_decision_callback(call), call.arrival_time);
+  BIFROST_ASSIGN(const std::optional<Version> version,
+                 read_request_version(manager.get_registers(), manager.get_loop(), call));
+  manager.get_orders().get_decisions().revoke_all_leases(call.token.name,
+                                                         make_decision_callback(call), version);
   return {};
 }
 
@@ -129,15 +139,14 @@ void add_lease_routes(std::vector<Route>& routes) {
                     .access = Access::kReadOnly,
                     .query_names = {"state"},
                     .needs_history = true});
+  // A revocation is an emergency stop, so it waits for no catch-up and no quorum read.
   routes.push_back({.method = "DELETE",
                     .path = "/v1/leases",
                     .handle = revoke_all_leases,
-                    .needs_history = true,
                     .checks_later_changes = true});
   routes.push_back({.method = "DELETE",
                     .path = "/v1/leases/{id}",
                     .handle = revoke_lease,
-                    .needs_history = true,
                     .checks_later_changes = true});
   routes.push_back({.method = "GET",
                     .path = "/v1/leases/{id}/report",

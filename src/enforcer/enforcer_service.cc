@@ -191,16 +191,12 @@ EnforcerService::CommandOutcome EnforcerService::grant_lease(const wire::LeaseCo
   }
   const bool is_new = table_.find_lease(lease->id) == nullptr;
   keeper_.check_reported_revocation(lease->requester, grant.revocation_id());
+  validated.reported_revocation_id = grant.revocation_id();
   hold_grant(validated);
-  // No manager can supply a revocation that a restore of all nodes has lost.
-  const auto previous = table_.find_status(lease->id, now);
-  if (grant.revocation_id() != 0 && validated.mode == wire::POLICY_MODE_AUTOMATIC &&
-      (!previous || !has_rule(previous->state())) &&
-      !table_.get_decisions().has_revocation(lease->requester, grant.revocation_id())) {
-    validated.mode = wire::POLICY_MODE_MANUAL;
+  if (auto final_status = table_.grant_lease(keeper_.restrict_grant(std::move(validated)), now)) {
+    return {std::move(*final_status)};
   }
-  if (auto final_status = table_.grant_lease(validated, now)) return {std::move(*final_status)};
-  keeper_.record_lease();
+  keeper_.record_lease(lease->id);
   if (is_new) spdlog::info("granted {}", *lease);
   return {to_wire(*lease, wire::LEASE_STATE_EXPIRED), table_.get_rule_match(*lease),
           is_new && synchronizer_.has_restored_leases()};
@@ -228,7 +224,7 @@ void EnforcerService::release_held_grants(TimePoint now) {
   std::erase_if(held_grants_, [&](auto& entry) {
     if (table_.find_lease(entry.first) == nullptr) return true;
     const bool is_complete = keeper_.is_complete(entry.second.lease.requester);
-    if (is_complete) table_.grant_lease(entry.second, now);
+    if (is_complete) table_.grant_lease(keeper_.restrict_grant(entry.second), now);
     return is_complete;
   });
 }
@@ -266,6 +262,9 @@ void EnforcerService::process_changes() {
     const wire::LeaseStatus& status = change.status;
     if (!is_live(status.state())) {
       spdlog::info("lease {} has ended: {}", status.lease_id(), status.detail());
+      if (status.state() != wire::LEASE_STATE_REVOKED &&
+          table_.find_lease(status.lease_id()) == nullptr)
+        keeper_.record_lease_end(status.lease_id());
     }
     if (!has_rule(status.state())) {
       synchronizer_.record_lease_without_rule(status.lease_id(), change.rule_match);

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "common/fault_counter.h"
+#include "common/protocol_limits.h"
 #include "common/text.h"
 #include "lease/collect_results.h"
 #include "lease/enforcer_pool.h"
@@ -24,9 +25,10 @@ auto make_unknown_lease_error(const std::string& lease_id, const Result<>& refre
 
 }  // namespace
 
-DecisionService::DecisionService(EventLoop& loop, EventLog& event_log, EnforcerPool& enforcers,
-                                 const LeaseAudit& audit, const MergeIndex& merges,
-                                 const Policy& policy, std::function<size_t()> get_replica_count,
+DecisionService::DecisionService(EventLoop& loop, EventLog& event_log, RegisterStore& registers,
+                                 EnforcerPool& enforcers, const LeaseAudit& audit,
+                                 const MergeIndex& merges, const Policy& policy,
+                                 std::function<size_t()> get_replica_count,
                                  std::function<Result<>()> check_membership)
     : loop_(loop),
       event_log_(event_log),
@@ -36,14 +38,31 @@ DecisionService::DecisionService(EventLoop& loop, EventLog& event_log, EnforcerP
       policy_(policy),
       get_replica_count_(std::move(get_replica_count)),
       check_membership_(std::move(check_membership)),
-      log_(loop, event_log) {
+      log_(loop, event_log),
+      registers_(registers, enforcers.get_decisions(),
+                 std::bind_front(&DecisionService::apply_decision, this)) {
   event_log.subscribe([this](const wire::Event& event) {
-    delayed_revocations_.apply_event(event);
     for (const wire::Decision& decision : list_decisions(event)) {
-      enforcers_.add_decision(decision);
+      if (decision.action() == wire::LEASE_ACTION_INCIDENT_CLOSED) {
+        enforcers_.add_decision(decision);
+      } else {
+        registers_.import_decision(decision);
+      }
       log_.confirm_decision(decision, event);
     }
   });
+}
+
+// The replica that accepted the decision may have failed before it stored the audit record.
+void DecisionService::apply_decision(wire::Decision decision) {
+  set_hold(decision);
+  if (!enforcers_.add_decision(decision) || decision.actor().empty()) return;
+  log_.expect_decision(decision, 1ms * decision.age_ms() <= kMaxClockSkew);
+}
+
+void DecisionService::expect_decision(const wire::Decision& decision, bool is_new) {
+  if (decision.action() != wire::LEASE_ACTION_INCIDENT_CLOSED) registers_.import_decision(decision);
+  log_.expect_decision(decision, is_new);
 }
 
 // The enforcer may be disconnected or may not have confirmed a revocation yet, and the log may not
@@ -93,7 +112,7 @@ std::vector<wire::LeaseStatus> DecisionService::list_revocable_leases() const {
 
 void DecisionService::approve_lease(const std::string& lease_id, const ApprovalCondition& condition,
                                     const std::string& actor, const Callback& on_done,
-                                    std::optional<TimePoint> arrival_time) {
+                                    std::optional<Version> version) {
   enforcers_.refresh_leases([=, this](const Result<>& refresh) {
     const auto status = find_lease(lease_id, refresh.has_value());
     if (!status) return on_done(make_unknown_lease_error(lease_id, refresh));
@@ -101,13 +120,18 @@ void DecisionService::approve_lease(const std::string& lease_id, const ApprovalC
     if (const Result<> result = check_approval(lease, status->state(), condition); !result) {
       return on_done(tl::make_unexpected(result.error()));
     }
-    if (arrival_time) delayed_revocations_.record_approval(*status, *arrival_time);
     const bool is_conditional = condition.state || condition.revocation_id || !refresh;
     const DecisionTable& decisions = enforcers_.get_decisions();
+    const uint64_t request_time = registers_.get_request_time(version);
+    if (decisions.find_revocation_time(lease) >= request_time) {
+      return on_done(make_error(ErrorCode::kConflict,
+                                "lease {} was revoked after this approval was requested",
+                                lease_id));
+    }
     const uint64_t decision_time =
-        is_conditional ? create_conditional_approval_time(*status) : create_decision_time();
+        is_conditional ? create_conditional_approval_time(*status) : request_time;
     record_decision(
-        wire::LEASE_ACTION_APPROVED, {*status}, decision_time, actor,
+        {wire::LEASE_ACTION_APPROVED, {*status}, actor, request_time, decision_time},
         [=, &decisions](Result<DecisionOutcome> outcome) {
           if (is_conditional && decisions.find_revocation_time(lease) >= decision_time) {
             outcome = make_error(ErrorCode::kConflict,
@@ -164,23 +188,22 @@ Result<> DecisionService::check_approval(const Lease& lease, wire::LeaseState st
 }
 
 void DecisionService::revoke_lease(const std::string& lease_id, const std::string& actor,
-                                   const Callback& on_done, std::optional<TimePoint> arrival_time) {
+                                   const Callback& on_done, std::optional<Version> version) {
   if (const auto status = find_lease(lease_id, false))
-    return record_revocation(*status, actor, on_done, arrival_time);
+    return record_revocation(*status, actor, on_done, version);
   enforcers_.refresh_leases([=, this](const Result<>& refresh) {
     const std::vector<wire::LeaseStatus> leases = list_revocable_leases();
     const auto status = std::ranges::find(leases, lease_id, &wire::LeaseStatus::lease_id);
     if (status == leases.end()) return on_done(make_unknown_lease_error(lease_id, refresh));
-    record_revocation(*status, actor, on_done, arrival_time);
+    record_revocation(*status, actor, on_done, version);
   });
 }
 
 // The router-wide rules of the requester's leases on other links limit the revoked link too.
 void DecisionService::record_revocation(const wire::LeaseStatus& status, const std::string& actor,
-                                        const Callback& on_done,
-                                        std::optional<TimePoint> arrival_time) {
-  if (const Result<> result = delayed_revocations_.check_revocation(&status, arrival_time);
-      !result) {
+                                        const Callback& on_done, std::optional<Version> version) {
+  const uint64_t request_time = registers_.get_request_time(version);
+  if (const Result<> result = registers_.check_revocation(status, request_time); !result) {
     return on_done(tl::make_unexpected(result.error()));
   }
   std::vector<wire::LeaseStatus> leases = {status};
@@ -195,15 +218,22 @@ void DecisionService::record_revocation(const wire::LeaseStatus& status, const s
     std::ranges::move(enforcers_.list_leases(limits_link, enforcer.name),
                       std::back_inserter(leases));
   }
-  record_decision(wire::LEASE_ACTION_REVOKED, std::move(leases), create_decision_time(), actor,
-                  on_done);
+  record_decision({wire::LEASE_ACTION_REVOKED, std::move(leases), actor, request_time},
+                  [=, this](const Result<DecisionOutcome>& outcome) {
+                    // The other nodes' registers have arrived with their confirmations.
+                    const Result<> result = registers_.check_revocation(status, request_time);
+                    const bool is_superseded =
+                        !result && revoked &&
+                        enforcers_.get_verdict(*revoked) != LeaseVerdict::kRevoked;
+                    on_done(is_superseded ? tl::make_unexpected(result.error()) : outcome);
+                  });
 }
 
 void DecisionService::revoke_all_leases(const std::string& actor, const Callback& on_done,
-                                        std::optional<TimePoint> arrival_time) {
+                                        std::optional<Version> version) {
   enforcers_.refresh_leases([=, this](const Result<>& refresh) {
-    if (const Result<> result = delayed_revocations_.check_revocation(nullptr, arrival_time);
-        !result) {
+    const uint64_t request_time = registers_.get_request_time(version);
+    if (const Result<> result = registers_.check_revocation_of_all(request_time); !result) {
       return on_done(tl::make_unexpected(result.error()));
     }
     // The data plane may not have removed the rules of earlier revocations.
@@ -221,13 +251,19 @@ void DecisionService::revoke_all_leases(const std::string& actor, const Callback
         on_done(std::move(result));
       });
     };
-    record_decision(wire::LEASE_ACTION_REVOKED_ALL, list_revocable_leases(), create_decision_time(),
-                    actor, on_recorded);
+    // Another copy of a completed request must spare the leases that were granted since.
+    const auto completed = registers_.find_revocation_of_all(request_time);
+    record_decision({.action = wire::LEASE_ACTION_REVOKED_ALL,
+                     .leases = completed ? *completed : list_revocable_leases(),
+                     .actor = actor,
+                     .request_time = request_time,
+                     .completes_revocation_of_all = refresh.has_value()},
+                    on_recorded);
   });
 }
 
 // Follows only the known revocations. An enforcer that may lack one ignores the approvals that it
-// already has, so it needs another.
+// already has, so a lease that still waits needs another.
 uint64_t DecisionService::create_conditional_approval_time(const wire::LeaseStatus& status) const {
   const DecisionTable& decisions = enforcers_.get_decisions();
   const Lease lease = *from_wire(status);
@@ -235,34 +271,26 @@ uint64_t DecisionService::create_conditional_approval_time(const wire::LeaseStat
   approval.set_action(wire::LEASE_ACTION_APPROVED);
   *approval.mutable_lease() = status;
   approval.set_logical_time(decisions.find_revocation_time(lease) + 1);
-  const bool is_held = status.state() == wire::LEASE_STATE_AWAITING_APPROVAL &&
-                       enforcers_.get_link_enforcer(lease.match.link).may_lack_decisions;
+  const bool is_held = status.state() == wire::LEASE_STATE_AWAITING_APPROVAL;
   while (is_held && decisions.contains(approval)) {
     approval.set_logical_time(approval.logical_time() + 1);
   }
   return approval.logical_time();
 }
 
-// The wall clock orders decisions of replicas that do not know of each other.
-uint64_t DecisionService::create_decision_time() const {
-  return std::max<uint64_t>(enforcers_.get_decisions().get_latest_logical_time() + 1,
-                            std::max<int64_t>(0, to_unix_ms(loop_.wall_now())));
-}
-
-void DecisionService::record_decision(wire::LeaseAction action,
-                                      std::vector<wire::LeaseStatus> leases, uint64_t decision_time,
-                                      const std::string& actor, const Callback& on_done) {
+void DecisionService::record_decision(Command command, const Callback& on_done) {
   if (const Result<> result = check_membership_(); !result) {
     return on_done(tl::make_unexpected(result.error()));
   }
-  if (action != wire::LEASE_ACTION_APPROVED) set_final_state(leases, LeaseVerdict::kRevoked);
-  spdlog::info("decision {} by {} for {} leases", get_action_name(action), quote_text(actor),
-               leases.size());
-  wire::Event event = make_lease_event(action, leases, actor);
+  std::vector<wire::LeaseStatus>& leases = command.leases;
+  const bool is_approval = command.action == wire::LEASE_ACTION_APPROVED;
+  if (!is_approval) set_final_state(leases, LeaseVerdict::kRevoked);
+  spdlog::info("decision {} by {} for {} leases", get_action_name(command.action),
+               quote_text(command.actor), leases.size());
+  wire::Event event = make_lease_event(command.action, leases, command.actor);
   event.set_unix_ms(to_unix_ms(loop_.wall_now()));
-  event.set_decision_time(decision_time);
-  delayed_revocations_.ignore_decision(decision_time);
-  if (action == wire::LEASE_ACTION_APPROVED) {
+  event.set_decision_time(command.decision_time);
+  if (is_approval) {
     const std::vector<std::string> ids = merges_.list_merged_ids(*from_wire(leases.front()));
     // Only an earlier decision can be lifted, and each identifier is stored with the approval.
     for (std::string& id : enforcers_.get_decisions().select_decided_incidents(
@@ -270,44 +298,78 @@ void DecisionService::record_decision(wire::LeaseAction action,
       event.mutable_lease()->add_merged_incident_ids(std::move(id));
     }
   }
-  std::vector<wire::Decision> decisions = list_decisions(event);
   std::set<std::string> holders;
-  for (wire::Decision& decision : decisions) {
-    const wire::LeaseStatus& status = decision.lease();
+  for (const wire::LeaseStatus& status : leases) {
     holders.insert(enforcers_.find_enforcer(status.lease_id(), status.limit().link()));
-    decision.set_actor(actor);
-    enforcers_.add_decision(decision);
   }
-  log_.append_decisions(decisions, std::move(event), [=, this](const Result<int>& copies) {
+  store_decision(command, std::move(event), [=, this](WriteOutcome write, Result<int> copies) {
     enforcers_.confirm_storage(holders, [=, this](bool is_stored) {
       inspect_leases(leases, [=, this](DecisionOutcome outcome) {
         outcome.copy_count = copies.value_or(0);
         outcome.is_stored_by_enforcer = is_stored && !holders.empty();
+        outcome.storage_error = find_storage_error(outcome, write, copies);
         describe_revocations(outcome.leases);
-        on_done(check_durability(outcome, copies).map([&] { return std::move(outcome); }));
+        on_done(std::move(outcome));
       });
     });
   });
 }
 
-// A restarted enforcer combines its file with any one manager's disk.
-Result<> DecisionService::check_durability(const DecisionOutcome& outcome,
-                                           const Result<int>& copy_count) const {
-  const size_t required_count = outcome.leases.empty() ? 1 : get_replica_count_();
-  if (outcome.is_stored_by_enforcer || std::cmp_greater_equal(outcome.copy_count, required_count)) {
-    return {};
+// The registers apply the decision during the call. Its audit record is written in parallel, and
+// also carries the decision to replicas without registers.
+void DecisionService::store_decision(const Command& command, wire::Event event,
+                                     std::function<void(WriteOutcome, Result<int>)> on_done) {
+  struct Results {
+    std::optional<WriteOutcome> write;
+    std::optional<Result<int>> copy_count;
+  };
+  const auto results = std::make_shared<Results>();
+  const auto complete_storage = [results, on_done = std::move(on_done)] {
+    if (results->write && results->copy_count) on_done(*results->write, *results->copy_count);
+  };
+  std::vector<wire::Decision> decisions = list_decisions(event);
+  for (wire::Decision& decision : decisions) decision.set_actor(command.actor);
+  const bool is_repetition =
+      !decisions.empty() && std::ranges::all_of(decisions, [&](const wire::Decision& decision) {
+        return registers_.contains(decision);
+      });
+  registers_.write_decisions(decisions, command.request_time, command.completes_revocation_of_all,
+                             [=](WriteOutcome write) {
+                               results->write = write;
+                               complete_storage();
+                             });
+  const auto on_logged = [=](Result<int> copy_count) {
+    results->copy_count = std::move(copy_count);
+    complete_storage();
+  };
+  is_repetition ? event_log_.flush(on_logged)
+                : log_.append_decisions(decisions, std::move(event), on_logged);
+}
+
+// A restarted enforcer combines its file with any one manager's disk. A majority of the nodes need
+// not include either, so the enforcer or every manager must have the decision too.
+std::optional<std::string> DecisionService::find_storage_error(
+    const DecisionOutcome& outcome, WriteOutcome write, const Result<int>& copy_count) const {
+  const size_t manager_count = outcome.leases.empty() ? 0 : get_replica_count_();
+  std::string cause;
+  if (!write.is_confirmed()) {
+    cause = fmt::format("{} of the required {} nodes have stored it", write.copy_count,
+                        write.required_count);
+  } else if (!outcome.is_stored_by_enforcer && std::cmp_less(outcome.copy_count, manager_count)) {
+    cause = fmt::format("only {} of {} managers and not its enforcer have stored it",
+                        outcome.copy_count, manager_count);
+  } else {
+    return std::nullopt;
   }
+  if (!copy_count) cause += " (" + copy_count.error().message + ")";
+  std::string message = fmt::format(
+      "the decision {}, but is not confirmed: {}; it may be lost if a node fails, so repeat the "
+      "request later",
+      outcome.is_applied ? "is in force" : "has not reached the router", cause);
   static FaultCounter counter("unconfirmed_decisions_total",
                               "Operator decisions that too few nodes have stored.");
-  const auto error = make_error(
-      ErrorCode::kUnavailable,
-      "the decision {}, but {}; it may be lost if a node fails, so repeat the request later",
-      outcome.is_applied ? "is in force" : "has not reached the router",
-      copy_count ? fmt::format("only {} of {} managers and no enforcer stored it", *copy_count,
-                               required_count)
-                 : "no disk has stored it (" + copy_count.error().message + ")");
-  counter.record(loop_, "{}", error.value().message);
-  return error;
+  counter.record(loop_, "{}", message);
+  return message;
 }
 
 void DecisionService::describe_revocations(std::vector<wire::LeaseStatus>& leases) const {
@@ -351,20 +413,21 @@ void DecisionService::inspect_leases(const std::vector<wire::LeaseStatus>& lease
       });
 }
 
-std::vector<wire::Decision> DecisionService::list_decisions(const wire::Event& event) const {
+// A stored decision has only a wall-clock time. From here on the hold runs on the monotonic clock.
+void DecisionService::set_hold(wire::Decision& decision) const {
+  const int64_t now_ms = to_unix_ms(loop_.wall_now());
+  const int64_t age_ms = now_ms - std::clamp(decision.unix_ms(), now_ms - UINT32_MAX, now_ms);
+  decision.set_hold_ms(std::max<int64_t>(0, to_milliseconds(policy_.revocation_hold) - age_ms));
+  decision.set_age_ms(age_ms);
+}
+
+std::vector<wire::Decision> DecisionService::list_decisions(const wire::Event& event) {
   if (event.lease().action() < wire::LEASE_ACTION_APPROVED) return {};
-  // A stored event has only a wall-clock time. From here on the hold runs on the monotonic clock.
-  const int64_t hold_ms = to_milliseconds(policy_.revocation_hold);
-  const int64_t now_ms = to_milliseconds(loop_.wall_now().time_since_epoch());
-  const int64_t unix_ms = get_record_unix_ms(event);
-  const int64_t age_ms = now_ms - std::clamp(unix_ms, now_ms - UINT32_MAX, now_ms);
   wire::Decision decision;
   decision.set_action(event.lease().action());
   decision.set_logical_time(event.decision_time() != 0 ? event.decision_time()
                                                        : event.logical_time());
-  decision.set_hold_ms(std::max<int64_t>(0, hold_ms - age_ms));
-  decision.set_age_ms(age_ms);
-  decision.set_unix_ms(unix_ms);
+  decision.set_unix_ms(get_record_unix_ms(event));
   *decision.mutable_merged_incident_ids() = event.lease().merged_incident_ids();
   std::vector<wire::Decision> decisions;
   for (const wire::LeaseStatus& status : event.lease().leases()) {

@@ -258,6 +258,15 @@ uint64_t DecisionTable::find_revocation_time(const Lease& lease) const {
   return 0;
 }
 
+bool DecisionTable::has_approval_after(const Lease& lease, uint64_t logical_time) const {
+  return std::ranges::any_of(find_decisions(lease.requester), [&](const auto& decision) {
+    const auto& [key, scope] = decision;
+    return key.action == wire::LEASE_ACTION_APPROVED &&
+           is_in_scope(lease, key.action, scope.lease) &&
+           (key.logical_time > logical_time || std::cmp_greater(scope.unix_ms, logical_time));
+  });
+}
+
 size_t DecisionTable::count_revocations(const Lease& lease) const {
   std::set<uint64_t> times;
   for (const auto& [key, scope] : find_decisions(lease.requester)) {

@@ -64,6 +64,8 @@ class DecisionTable {
   bool has_revoked_approval(const Lease& lease) const;
   // False if every revocation that covers `lease` was requested for another lease.
   bool is_revoked_directly(const Lease& lease) const;
+  // True if an approval that covers `lease` was requested after the decision at `logical_time`.
+  bool has_approval_after(const Lease& lease, uint64_t logical_time) const;
   size_t count_revocations(const Lease& lease) const;  // Of those that cover it.
   // Returns, sorted, the incidents with a decision on the link and destination of `lease`.
   std::vector<std::string> list_overlapping_incidents(const Lease& lease) const;

@@ -17,7 +17,7 @@ namespace {
 constexpr Duration kRateHandoverTime = 2s;
 constexpr size_t kMaxLeaseCount = 20'000;
 constexpr size_t kMaxLeasedIncidentCount = 1024;  // For each requester.
-constexpr size_t kMaxTombstoneCount = 65'536;
+constexpr size_t kMaxLeaseTombstoneCount = 65'536;
 // So no rule gets less than a tenth of the policy's lowest rate.
 constexpr size_t kMaxRateSharingRuleCount = 10;
 
@@ -374,7 +374,7 @@ void LeaseTable::add_tombstone(const TombstoneKey& key, TimePoint time, TimePoin
   tombstone_order_.erase({std::exchange(tombstones_[key], time), key});
   tombstone_order_.emplace(time, key);
   // A tombstone lasts as long as a rule can, because restore_leases() consults it too.
-  while (tombstones_.size() > kMaxTombstoneCount ||
+  while (tombstones_.size() > kMaxLeaseTombstoneCount ||
          tombstone_order_.begin()->first < now - kMaxRuleLifetime) {
     const auto oldest = tombstone_order_.extract(tombstone_order_.begin());
     const auto& [oldest_time, oldest_key] = oldest.value();
@@ -512,7 +512,7 @@ void LeaseTable::restore_leases(const Rule& rule, TimePoint now) {
     const Lease& lease = annotated->lease;
     const TimePoint expiry = rule.expiry + annotated->expiry_offset;
     if (expiry <= now || expiry > now + kMaxRuleLifetime || entries_.contains(lease.id) ||
-        tombstones_.contains({lease.requester, lease.id})) {
+        ended_lease_ids_.contains(lease.id) || tombstones_.contains({lease.requester, lease.id})) {
       continue;
     }
     Entry entry{.lease = lease, .expiry = expiry};

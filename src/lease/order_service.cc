@@ -76,7 +76,8 @@ wire::Answer make_busy_answer() {
 }  // namespace
 
 OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& event_log,
-                           RosterHolder& roster, ProbeClient& probes, Policy policy)
+                           RegisterStore& registers, RosterHolder& roster, ProbeClient& probes,
+                           Policy policy)
     : loop_(loop),
       local_asn_(transport.get_local_node().asn),
       event_log_(event_log),
@@ -104,7 +105,7 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
           .get_history = [this] { return get_history(); }});
   enforcers_->set_hold_duration(policy_.revocation_hold);
   decisions_ = std::make_unique<DecisionService>(
-      loop, event_log, *enforcers_, *audit_, merges_, policy_,
+      loop, event_log, registers, *enforcers_, *audit_, merges_, policy_,
       [this] { return get_replica_count(); },
       [this, node = transport.get_local_node()] { return roster_.get()->check_membership(node); });
   update_shared_prefix_warning(policy_, *roster_.get(), local_asn_);

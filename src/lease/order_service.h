@@ -37,8 +37,8 @@ class OrderService {
       std::function<void(std::vector<wire::LeaseStatus> leases, bool is_complete)>;
 
   // The enforcers are those that probes.get_links() names. Construct before the loop runs.
-  OrderService(EventLoop& loop, Transport& transport, EventLog& event_log, RosterHolder& roster,
-               ProbeClient& probes, Policy policy);
+  OrderService(EventLoop& loop, Transport& transport, EventLog& event_log, RegisterStore& registers,
+               RosterHolder& roster, ProbeClient& probes, Policy policy);
   ~OrderService();
 
   void handle_order(const IncomingRequest& request, ReplyFunction reply);

@@ -6,6 +6,7 @@
 #include "manager/probe_pool.h"
 #include "tests/support/memory_data_plane.h"
 #include "tests/support/memory_event_log.h"
+#include "tests/support/memory_register_store.h"
 #include "tests/support/test_roster.h"
 #include "tests/unit/probe/probe_fixture.h"
 #include "trace/delegation_service.h"
@@ -20,7 +21,7 @@ class MisbehavingRequesterTest : public ProbeTest {
     Transport& transport = network_.get_transport(manager_);
     const Link link{{probe_.name}, wire::LINK_KIND_EXTERNAL, {}, Endpoint{}, "0"};
     probes_.emplace(loop_, transport, roster_, std::vector{link});
-    orders_.emplace(loop_, transport, log_, roster_, *probes_, Policy());
+    orders_.emplace(loop_, transport, log_, registers_, roster_, *probes_, Policy());
     ingress_.set_handler(wire::Request::kOrder,
                          std::bind_front(&OrderService::handle_order, &*orders_));
     network_.disconnect(manager_, probe_);
@@ -66,6 +67,7 @@ class MisbehavingRequesterTest : public ProbeTest {
   MemoryDataPlane router_{loop_};
   EnforcerService enforcer_{loop_, network_.get_transport(enforcer_node_), router_, 10};
   std::optional<ProbePool> probes_;
+  MemoryRegisterStore registers_{loop_};
   std::optional<OrderService> orders_;
 };
 

@@ -11,6 +11,7 @@
 #include "packet/sample_batch.h"
 #include "tests/support/memory_data_plane.h"
 #include "tests/support/memory_event_log.h"
+#include "tests/support/memory_register_store.h"
 #include "tests/support/simulated_network.h"
 #include "tests/support/test_roster.h"
 
@@ -69,15 +70,22 @@ class MemberFixture : public testing::Test {
     NodeId node;
     MemoryEventLog log;
     std::unique_ptr<OrderService> service;
+    std::unique_ptr<MemoryRegisterStore> registers;
   };
+
+  // The registers start empty, as after an upgrade, and are not replicated.
+  void start_service(Replica& replica, MemoryEventLog& log) {
+    replica.service.reset();
+    replica.registers = std::make_unique<MemoryRegisterStore>(loop_);
+    replica.service =
+        std::make_unique<OrderService>(loop_, network_.get_transport(replica.node), log,
+                                       *replica.registers, roster_, probes_, policy_);
+  }
 
   // By default, waits until the evaluation budgets are full.
   void start_member(Duration manager_uptime = 3min) {
     spdlog::set_level(spdlog::level::off);
-    for (Replica& replica : replicas_) {
-      replica.service = std::make_unique<OrderService>(loop_, network_.get_transport(replica.node),
-                                                       replica.log, roster_, probes_, policy_);
-    }
+    for (Replica& replica : replicas_) start_service(replica, replica.log);
     loop_.run_for(manager_uptime);
     start_enforcer();
   }
@@ -111,8 +119,7 @@ class MemberFixture : public testing::Test {
     Replica& replica = replicas_[index];
     network_.disconnect(replica.node, enforcer_node_);
     network_.remove_node(replica.node);
-    replica.service = std::make_unique<OrderService>(loop_, network_.get_transport(replica.node),
-                                                     log, roster_, probes_, policy_);
+    start_service(replica, log);
     log.replay(stored_events);
   }
 
@@ -198,24 +205,33 @@ class MemberFixture : public testing::Test {
     return send_order(order).order().leases().at(0);
   }
 
+  // An unconfirmed decision is kUnavailable, as in the API.
+  template <typename Start>
+  Result<DecisionOutcome> wait_for_decision(Start start) {
+    Result<DecisionOutcome> outcome = wait_for_result<Result<DecisionOutcome>>(start);
+    if (!outcome || !outcome->storage_error) return outcome;
+    return make_error(ErrorCode::kUnavailable, "{}", *outcome->storage_error);
+  }
+
   Result<DecisionOutcome> approve_lease(const wire::LeaseStatus& lease,
                                         std::optional<wire::LeaseState> expected_state = {},
                                         std::optional<uint64_t> revocation_id = {}) {
-    return wait_for_result<Result<DecisionOutcome>>([&](auto on_done) {
+    return wait_for_decision([&](auto on_done) {
       get_service().get_decisions().approve_lease(lease.lease_id(), {expected_state, revocation_id},
-                                                  "noc", on_done);
+                                                  "noc", on_done, version_);
     });
   }
 
   Result<DecisionOutcome> revoke_lease(const wire::LeaseStatus& lease) {
-    return wait_for_result<Result<DecisionOutcome>>([&](auto on_done) {
-      get_service().get_decisions().revoke_lease(lease.lease_id(), "noc", on_done);
+    return wait_for_decision([&](auto on_done) {
+      get_service().get_decisions().revoke_lease(lease.lease_id(), "noc", on_done, version_);
     });
   }
 
   Result<DecisionOutcome> revoke_all_leases() {
-    return wait_for_result<Result<DecisionOutcome>>(
-        [&](auto on_done) { get_service().get_decisions().revoke_all_leases("noc", on_done); });
+    return wait_for_decision([&](auto on_done) {
+      get_service().get_decisions().revoke_all_leases("noc", on_done, version_);
+    });
   }
 
   // Returns the live leases, and whether the list is complete.
@@ -253,6 +269,7 @@ class MemberFixture : public testing::Test {
                                        {{kIngress, Role::kManager, "1"}, MemoryEventLog(loop_)}}};
   // These apply to the following orders and decisions.
   size_t replica_index_ = 0;
+  std::optional<Version> version_;
   Asn requester_ = kVictim;
   std::string incident_id_ = "first";
 };

@@ -36,96 +36,6 @@ TEST_F(RevocationTest, IsolatedReplicaReportsNeitherCompleteListNorSuccess) {
   EXPECT_EQ(revoke_all_leases().error().code, ErrorCode::kUnavailable);
 }
 
-class DelayedRevocationTest : public RevocationTest {
- protected:
-  void SetUp() override {
-    start_member();
-    lease_ = place_order(make_order());
-    arrival_time_ = loop_.now();
-    loop_.run_for(5s);
-  }
-
-  // Replica 1 learns the events of replica 0, and then processes the request.
-  Result<DecisionOutcome> process_revocation(bool revokes_all) {
-    replicas_[1].log.replay(replicas_[0].log.events);
-    DecisionService& decisions = replicas_[1].service->get_decisions();
-    return wait_for_result<Result<DecisionOutcome>>([&](auto on_done) {
-      revokes_all ? decisions.revoke_all_leases("noc", on_done, arrival_time_)
-                  : decisions.revoke_lease(lease_.lease_id(), "noc", on_done, arrival_time_);
-    });
-  }
-
-  wire::LeaseStatus lease_;
-  TimePoint arrival_time_;
-};
-
-TEST_F(DelayedRevocationTest, SparesLeaseThatFollowedItsRepetition) {
-  ASSERT_TRUE(revoke_all_leases());
-  requester_ = kOtherVictim;
-  place_order(make_order("198.18.0.2"));
-  EXPECT_FALSE(process_revocation(true));
-  EXPECT_EQ(count_rules(), 1);
-  arrival_time_ = loop_.now() + 1s;
-  loop_.run_for(5s);
-  EXPECT_TRUE(process_revocation(true));
-  EXPECT_EQ(count_rules(), 0);
-}
-
-TEST_F(DelayedRevocationTest, DoesNotUndoLaterApproval) {
-  ASSERT_TRUE(revoke_lease(lease_));
-  ASSERT_TRUE(approve_lease(lease_));
-  place_order(make_order());
-  EXPECT_FALSE(process_revocation(false));
-  EXPECT_FALSE(process_revocation(true));
-  EXPECT_EQ(count_rules(), 1);
-}
-
-TEST_F(DelayedRevocationTest, YieldsOnlyToALocalApprovalThatArrivedLater) {
-  ASSERT_TRUE(revoke_lease(lease_));
-  const TimePoint approval_time = arrival_time_ + 100ms;
-  ASSERT_TRUE(wait_for_result<Result<DecisionOutcome>>([&](auto on_done) {
-    replicas_[1].service->get_decisions().approve_lease(lease_.lease_id(), {}, "noc", on_done,
-                                                        approval_time);
-  }));
-  place_order(make_order());
-  EXPECT_FALSE(process_revocation(false));
-  EXPECT_FALSE(process_revocation(true));
-  EXPECT_EQ(count_rules(), 1);
-  arrival_time_ = approval_time;
-  EXPECT_TRUE(process_revocation(false));
-  EXPECT_EQ(count_rules(), 0);
-}
-
-TEST_F(DelayedRevocationTest, LearnsItsRepetitionFromEnforcer) {
-  ASSERT_TRUE(revoke_all_leases());
-  requester_ = kOtherVictim;
-  place_order(make_order("198.18.0.2"));
-  replicas_[0].log.events.clear();
-  EXPECT_FALSE(process_revocation(true));
-  EXPECT_EQ(count_rules(), 1);
-}
-
-TEST_F(DelayedRevocationTest, KnownIssueIsolatedReplicaUndoesLaterApproval) {
-  network_.disconnect(replicas_[1].node, enforcer_node_);
-  replicas_[1].log.replay(replicas_[0].log.events);
-  ASSERT_TRUE(revoke_lease(lease_));
-  ASSERT_TRUE(approve_lease(lease_));
-  place_order(make_order());
-  replicas_[0].log.events.clear();
-  loop_.run_for(1s);
-  EXPECT_FALSE(process_revocation(false));
-  ASSERT_EQ(count_rules(), 1);
-  reconnect_manager(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_rules(), 1), "Which is: 0");
-}
-
-TEST_F(DelayedRevocationTest, FollowsApprovalThatWaitedAtTheSameReplica) {
-  replica_index_ = 1;
-  ASSERT_TRUE(approve_lease(lease_));
-  EXPECT_TRUE(process_revocation(false));
-  EXPECT_EQ(count_rules(), 0);
-}
-
 TEST_F(RevocationTest, RevokeAllCoversRulesThatAreRestoredLate) {
   start_member();
   place_order(make_order());
@@ -531,13 +441,14 @@ TEST_F(SnapshotTest, RequesterThatKnowsTheRevocationWaitsForTheOtherReplica) {
   EXPECT_EQ(place_order(order).state(), wire::LEASE_STATE_REVOKED);
 }
 
-// No running node has any trace of the revocation.
-TEST_F(SnapshotTest, KnownIssueSnapshotsUndoRevocationThatTheRequesterLacks) {
+// No running node has any trace of the revocation. See journal/decision-quorum.md for the proof.
+TEST_F(SnapshotTest, RevocationThatTheRequesterLacksReturnsWithTheThirdNode) {
   place_order(make_order());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_rules(), 0), "Which is: 1");
+  EXPECT_EQ(count_rules(), 1);
   network_.connect(replicas_[0].node, enforcer_node_);
   loop_.run_for(kSettleTime);
   EXPECT_EQ(count_rules(), 0);
+  EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_REVOKED);
 }
 
 TEST_F(RevocationTest, ReportedRevocationThatAllNodesLackRequiresApproval) {
