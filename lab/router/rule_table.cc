@@ -71,16 +71,17 @@ bool RuleTable::SynHistory::record_syn(const PacketSpec& syn, TimePoint now) {
   return now - first_time >= kMinRetransmissionDelay;
 }
 
-bool RuleTable::take_token(Entry& entry, const PacketSpec& spec, uint32_t packet_size) {
+bool RuleTable::take_token(Entry& entry, const PacketSpec& spec, uint32_t packet_size,
+                           bool& is_retransmission) {
   const auto take = [](double& token_count) {
     const bool has_token = token_count >= 1;
     token_count -= has_token;
     return has_token;
   };
   if (const std::optional<ClientClasses>& classes = entry.rule.classes) {
-    if (classes->retransmitted_rate.pps > 0 && entry.syns.record_syn(spec, entry.refill_time) &&
-        take(entry.retransmitted_token_count)) {
-      return true;
+    if (classes->retransmitted_rate.pps > 0) {
+      is_retransmission |= entry.syns.record_syn(spec, entry.refill_time);
+      if (is_retransmission && take(entry.retransmitted_token_count)) return true;
     }
     if (classes->verified_rate.pps > 0 &&
         entry.verified_sources.contains(get_source_network(spec.source)) &&
@@ -139,6 +140,7 @@ void RuleTable::advance_time(TimePoint now, Duration batch_interval) {
 bool RuleTable::admit_packet(const std::string& link, Direction direction, const PacketSpec& spec) {
   if (entries_.empty()) return true;
   std::optional<DigestInput> input;
+  bool is_retransmission = false;
   const auto first = entries_.lower_bound({{link}, direction});
   // Signatures come first, so that the packets which they drop take no token from a plain rule.
   for (const bool selects_signatures : {true, false}) {
@@ -149,7 +151,7 @@ bool RuleTable::admit_packet(const std::string& link, Direction direction, const
         continue;
       if (!input) input = build_digest_input(spec);
       if (!match.filter.matches_with_ttl(*input, spec.ttl) ||
-          take_token(entry, spec, input->get_packet_size()))
+          take_token(entry, spec, input->get_packet_size(), is_retransmission))
         continue;
       ++entry.dropped_count;
       if (!match.is_count_only) return false;

@@ -51,7 +51,9 @@ class RuleTable {
     uint64_t dropped_count = 0;
   };
 
-  static bool take_token(Entry& entry, const PacketSpec& spec, uint32_t packet_size);
+  // `is_retransmission` carries over from the earlier rules on the link.
+  static bool take_token(Entry& entry, const PacketSpec& spec, uint32_t packet_size,
+                         bool& is_retransmission);
   // Returns an error message, or "" on success.
   std::string set_rule(const Rule& rule, TimePoint now);
   void expire_rules(TimePoint now);

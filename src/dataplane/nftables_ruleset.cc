@@ -15,10 +15,6 @@ constexpr Duration kMinRetransmissionDelay = 500ms;
 // Covers the initial retransmission timeout of 3 s that older TCP stacks use.
 constexpr Duration kMaxRetransmissionDelay = 3200ms;
 
-bool has_class(const Rule& rule, RuleFeature feature) {
-  return rule.classes && (get_required_features(*rule.classes) & feature) != 0;
-}
-
 std::string build_chain_script(const std::string& table, const std::string& chain,
                                const std::vector<std::string>& statements) {
   std::string script = fmt::format("add chain {0} {1}\nflush chain {0} {1}\n", table, chain);
@@ -68,11 +64,14 @@ std::string build_rule_script(const NftablesConfig& config, const NftablesRule& 
         "{}; }}\n",
         table, name, UINT32_MAX, to_milliseconds(timeout), config.max_tracked_syns);
   }
-  const std::vector<std::string> limits = build_limit_statements(entry);
-  if (previous == nullptr || build_limit_statements(*previous) != limits) {
-    script += build_chain_script(table, entry.get_object_name("limit"), limits);
-  }
+  script += fmt::format("add chain {} {}\n", table, entry.get_object_name("limit"));
   return script + build_chain_script(table, chain, build_match_statements(entry));
+}
+
+std::string build_limit_script(const NftablesConfig& config, const NftablesRule& entry,
+                               const NftablesRules& rules) {
+  return build_chain_script(get_nftables_table(config, entry), entry.get_object_name("limit"),
+                            build_limit_statements(entry, rules));
 }
 
 // An inbound hook precedes flowtables, defragmentation (-400) and connection tracking (-200).
@@ -88,8 +87,7 @@ std::string build_jump_script(const NftablesConfig& config, const NftablesRules&
   std::vector<const NftablesRule*> entries;
   for (const auto& [match, entry] : rules) entries.push_back(&entry);
   std::ranges::stable_sort(entries, std::greater(), [](const NftablesRule* entry) {
-    const TrafficFilter& filter = entry->rule.match.filter;
-    return std::pair(count_conditions(filter), filter.destination.length);
+    return get_precedence(entry->rule.match.filter);
   });
   std::string script;
   NftablesObjects base_chains;
@@ -218,12 +216,19 @@ std::string build_update_script(const NftablesConfig& config, const NftablesRule
                                 const NftablesRules& new_rules) {
   const NftablesObjects existing = list_used_objects(config, old_rules);
   std::string script;
+  std::string limit_script;  // Follows the creation of every rule's sets.
   for (const auto& [match, entry] : new_rules) {
     const NftablesRule* previous = old_rules.contains(match) ? &old_rules.at(match) : nullptr;
-    if (previous != nullptr && previous->gate == entry.gate) continue;
-    if (previous != nullptr && previous->is_adopted) previous = nullptr;
-    script += build_rule_script(config, entry, previous, existing);
+    const bool is_renewed = previous == nullptr || previous->gate != entry.gate;
+    if (!is_renewed && !has_class(entry.rule, kFeatureRetransmittedClass)) continue;
+    if (is_renewed && previous != nullptr && previous->is_adopted) previous = nullptr;
+    if (is_renewed) script += build_rule_script(config, entry, previous, existing);
+    if (previous == nullptr ||
+        build_limit_statements(*previous, old_rules) != build_limit_statements(entry, new_rules)) {
+      limit_script += build_limit_script(config, entry, new_rules);
+    }
   }
+  script += limit_script;
   const auto get_jump = [](const NftablesRules::value_type& element) {
     return std::tie(element.first, element.second.is_legacy_outbound);
   };
@@ -235,8 +240,19 @@ std::string build_update_script(const NftablesConfig& config, const NftablesRule
 
 std::string build_cleanup_script(const NftablesConfig& config, const NftablesRules& rules,
                                  const NftablesObjects& objects) {
-  const std::string deletions = build_deletion_script(objects, list_used_objects(config, rules));
-  return deletions.empty() ? "" : build_jump_script(config, rules, objects) + deletions;
+  const NftablesObjects used = list_used_objects(config, rules);
+  const std::string deletions = build_deletion_script(objects, used);
+  if (deletions.empty()) return "";
+  std::string script = build_jump_script(config, rules, objects);
+  const bool deletes_syn_sets = std::ranges::any_of(objects, [&](const NftablesObject& object) {
+    return object.name.starts_with("seen_") && !used.contains(object);
+  });
+  for (const auto& [match, entry] : rules) {
+    if (deletes_syn_sets && has_class(entry.rule, kFeatureRetransmittedClass)) {
+      script += build_limit_script(config, entry, rules);
+    }
+  }
+  return script + deletions;
 }
 
 }  // namespace bifrost

@@ -9,7 +9,7 @@
 //   - with classes, the sets verified_ID, seen_ID and recent_ID.
 //
 // A renewal creates a new gate, because adding an element again does not reset its timeout. The
-// token buckets stay unless a rate changes, and the sets stay as long as their class does.
+// token buckets stay unless their statements change, and the sets stay as long as their class does.
 #pragma once
 
 #include <compare>
@@ -51,6 +51,15 @@ struct NftablesRule {
 };
 
 using NftablesRules = std::map<RuleMatch, NftablesRule>;
+
+inline bool has_class(const Rule& rule, RuleFeature feature) {
+  return rule.classes && (get_required_features(*rule.classes) & feature) != 0;
+}
+
+// A packet meets the rules in decreasing order of this value.
+inline std::pair<int, int> get_precedence(const TrafficFilter& filter) {
+  return {count_conditions(filter), filter.destination.length};
+}
 
 struct NftablesObject {
   std::string type;   // Chains sort first, which is the order in which objects can be deleted.

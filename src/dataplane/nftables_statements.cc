@@ -5,6 +5,7 @@
 #include <map>
 
 #include "dataplane/client_allowances.h"
+#include "packet/filter_algebra.h"
 
 namespace bifrost {
 namespace {
@@ -164,36 +165,44 @@ std::string format_nftables_rate(BitRate rate) {
                      UINT16_MAX);
 }
 
-// Each statement that a packet reaches has a token bucket of its own.
-void add_drop_statements(const NftablesRule& entry, std::string_view condition,
-                         std::vector<std::string>& statements) {
-  const Rule& rule = entry.rule;
-  const auto add_statement = [&](const std::string& rate) {
-    statements.push_back(fmt::format("{0} limit rate over {1} counter name {2} {3} comment \"{2}\"",
-                                     condition, rate, entry.get_object_name("rule"),
-                                     rule.match.is_count_only ? "return" : "drop"));
-  };
-  add_statement(format_nftables_rate(rule.rate, get_rule_burst_size(rule.rate)));
-  if (rule.bit_rate) add_statement(format_nftables_rate(*rule.bit_rate));
+// With the fields themselves as the key, "nft list ruleset" of nftables 1.0.6 aborts.
+std::string format_syn_key(const NftablesRule& entry) {
+  return fmt::format(
+      "jhash {0} saddr . {0} daddr . tcp sport . tcp dport . tcp sequence mod {1} seed {2:#x}",
+      get_ip_header_name(entry.rule.match.filter), UINT32_MAX, entry.id & UINT32_MAX);
+}
+
+// An update of a full set ends its statement, so the recent set is never the fuller one.
+std::string format_syn_updates(const NftablesRule& entry) {
+  return fmt::format("update @{1} {{ {0} }} update @{2} {{ {0} }}", format_syn_key(entry),
+                     entry.get_object_name("seen"), entry.get_object_name("recent"));
 }
 
 // A SYN is a retransmission if it is in the seen set but no longer in the recent one. Every SYN
 // restarts both timeouts, so a flood of identical packets never enters the class.
 void add_retransmission_statements(const NftablesRule& entry, PacketRate rate,
                                    std::vector<std::string>& statements) {
-  // With the fields themselves as the key, "nft list ruleset" of nftables 1.0.6 aborts.
-  const std::string key = fmt::format(
-      "jhash {0} saddr . {0} daddr . tcp sport . tcp dport . tcp sequence mod {1} seed {2:#x}",
-      get_ip_header_name(entry.rule.match.filter), UINT32_MAX, entry.id & UINT32_MAX);
-  const std::string seen = entry.get_object_name("seen");
-  const std::string recent = entry.get_object_name("recent");
-  // An update of a full set ends its statement, so the recent set is never the fuller one.
-  const std::string updates =
-      fmt::format("update @{1} {{ {0} }} update @{2} {{ {0} }}", key, seen, recent);
-  statements.push_back(fmt::format("{0} @{1} {0} != @{2} {3} limit rate {4} return", key, seen,
-                                   recent, updates,
+  statements.push_back(fmt::format("{0} @{1} {0} != @{2} {3} limit rate {4} return",
+                                   format_syn_key(entry), entry.get_object_name("seen"),
+                                   entry.get_object_name("recent"), format_syn_updates(entry),
                                    format_nftables_rate(rate, get_class_burst_size(rate))));
-  statements.push_back(updates);
+  statements.push_back(format_syn_updates(entry));
+}
+
+// A SYN that one rule drops never reaches the later ones, to which its retransmission would be new.
+void add_sibling_updates(const NftablesRule& entry, const NftablesRules& rules,
+                         std::vector<std::string>& statements) {
+  const RuleMatch& own = entry.rule.match;
+  if (!has_class(entry.rule, kFeatureRetransmittedClass) || own.is_count_only) return;
+  for (const auto& [match, sibling] : rules) {
+    if (has_class(sibling.rule, kFeatureRetransmittedClass) && match.link == own.link &&
+        match.direction == own.direction &&
+        get_precedence(match.filter) <= get_precedence(own.filter) && match != own &&
+        intersects(match.filter, own.filter)) {
+      statements.push_back(fmt::format("{} daddr {} {}", get_ip_header_name(own.filter),
+                                       match.filter.destination, format_syn_updates(sibling)));
+    }
+  }
 }
 
 }  // namespace
@@ -216,7 +225,8 @@ std::vector<std::string> build_match_statements(const NftablesRule& entry) {
   return statements;
 }
 
-std::vector<std::string> build_limit_statements(const NftablesRule& entry) {
+std::vector<std::string> build_limit_statements(const NftablesRule& entry,
+                                                const NftablesRules& rules) {
   const std::optional<ClientClasses>& classes = entry.rule.classes;
   const bool is_ipv6 = entry.rule.match.filter.destination.address.is_ipv6;
   std::vector<std::string> statements;
@@ -231,12 +241,22 @@ std::vector<std::string> build_limit_statements(const NftablesRule& entry) {
                     format_nftables_rate(classes->verified_rate,
                                          get_class_burst_size(classes->verified_rate))));
   }
-  if (has_path_mtu_limit(entry.rule.match.filter)) {
+  // Each statement with a limit has a token bucket of its own.
+  const Rule& rule = entry.rule;
+  const std::string pass = fmt::format(
+      "limit rate {}{} return", format_nftables_rate(rule.rate, get_rule_burst_size(rule.rate)),
+      rule.bit_rate ? " limit rate " + format_nftables_rate(*rule.bit_rate) : "");
+  const std::string drop =
+      fmt::format("counter name {0} {1} comment \"{0}\"", entry.get_object_name("rule"),
+                  rule.match.is_count_only ? "return" : "drop");
+  if (has_path_mtu_limit(rule.match.filter)) {
     const std::string_view condition = is_ipv6 ? "icmpv6 type 2" : "icmp type 3 icmp code 4";
-    add_drop_statements(entry, condition, statements);
-    statements.push_back(fmt::format("{} return", condition));
+    statements.push_back(fmt::format("{} {}", condition, pass));
+    statements.push_back(fmt::format("{} {}", condition, drop));
   }
-  add_drop_statements(entry, "", statements);
+  statements.push_back(pass);
+  add_sibling_updates(entry, rules, statements);
+  statements.push_back(drop);
   return statements;
 }
 

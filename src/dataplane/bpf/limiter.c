@@ -209,12 +209,15 @@ static __always_inline bool is_neighbor_discovery(const struct Packet* packet) {
          (type == 135 || type == 136);
 }
 
-static __always_inline bool admit_packet(struct XdpRule* rule, __u32 slot,
-                                         const struct Packet* packet, __u64 now_ns) {
+static __always_inline bool admit_packet(struct XdpRule* rule, __u32 slot, struct Packet* packet,
+                                         __u64 now_ns) {
   if (rule->verified.ticks_per_packet != 0 && is_path_mtu_error(packet)) {
     return take_token(&rule->verified, now_ns) && take_bytes(&rule->path_mtu_bytes, packet, now_ns);
   }
-  return (rule->retransmitted.ticks_per_packet != 0 && record_syn(slot, packet, now_ns) &&
+  // A later rule has not seen the SYN that an earlier one dropped, so the result carries over.
+  const bool has_retransmitted_class = rule->retransmitted.ticks_per_packet != 0;
+  if (has_retransmitted_class && record_syn(slot, packet, now_ns)) packet->is_retransmission = true;
+  return (has_retransmitted_class && packet->is_retransmission &&
           take_token(&rule->retransmitted, now_ns)) ||
          (rule->verified.ticks_per_packet != 0 && is_verified(rule, packet) &&
           take_token(&rule->verified, now_ns)) ||
@@ -222,7 +225,7 @@ static __always_inline bool admit_packet(struct XdpRule* rule, __u32 slot,
 }
 
 // Returns -1 to drop the packet, or else the slot of the next rule.
-__noinline int apply_rule(__u32 slot, const struct Packet* packet) {
+__noinline int apply_rule(__u32 slot, struct Packet* packet) {
   struct XdpRule* rule = bpf_map_lookup_elem(&rules, &slot);
   if (!rule || !packet) return kXdpNoSlot;
   const int next_slot = READ_ONCE(rule->next_slot);
@@ -236,7 +239,7 @@ __noinline int apply_rule(__u32 slot, const struct Packet* packet) {
   return rule->match.is_count_only ? next_slot : -1;
 }
 
-__noinline int apply_chain(int slot, const struct Packet* packet) {
+__noinline int apply_chain(int slot, struct Packet* packet) {
   for (int count = 0; count < kXdpSlotCount && (__u32)slot < kXdpSlotCount; ++count) {
     slot = apply_rule(slot, packet);
   }

@@ -44,6 +44,7 @@ struct Packet {
   bool is_ipv6;
   bool is_fragment;
   bool is_later_fragment;
+  bool is_retransmission;  // According to a rule that has passed it.
 };
 
 static __always_inline bool load_bytes(const struct Frame* frame, __u32 offset, void* buffer,

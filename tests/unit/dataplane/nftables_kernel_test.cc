@@ -281,6 +281,25 @@ TEST_P(NftablesKernelTest, ClassesSurviveRenewalAndRestart) {
   EXPECT_EQ(forward_packets(make_syn(), 100), 0) << "each retransmission passes once";
 }
 
+TEST_P(NftablesKernelTest, FirstRetransmissionPassesBothRulesOfALink) {
+  const Rule host = make_classified_rule();
+  Rule network = host;
+  Prefix& destination = network.match.filter.destination;
+  destination = get_source_network(destination.address);
+  set_rule(host);
+  set_rule(network);
+  EXPECT_EQ(forward_packets(make_syn(), 100), kBurstSize);
+  std::this_thread::sleep_for(550ms);
+  EXPECT_EQ(forward_packets(make_syn(), 100), 100);
+
+  // The host's rule refers to the other's sets, which must still be deletable.
+  remove_rule(network);
+  network.expiry = loop_.now() + 1s;
+  set_rule(network);
+  loop_.run_for(2s);
+  EXPECT_EQ(restart_data_plane().size(), 1);
+}
+
 TEST_P(NftablesKernelTest, RenewalsDuringAFloodLeakNoPacket) {
   Rule rule = make_classified_rule();
   set_rule(rule);

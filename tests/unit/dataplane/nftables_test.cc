@@ -60,7 +60,7 @@ TEST_F(NftablesDataPlaneTest, NeverUsesGateWhoseTimeoutStartedLate) {
   EXPECT_EQ(availability_, (std::vector{true, false, true}));
 
   EXPECT_EQ(set_rule(make_rule("198.18.0.1", loop_.now() + 60s)), true);
-  EXPECT_THAT(scripts_, HasSubstr("limit rate over 13500/minute"));
+  EXPECT_THAT(scripts_, HasSubstr("limit rate 13500/minute"));
 }
 
 TEST_F(NftablesDataPlaneTest, RefusesUnknownInterfaceAndTimeoutThatCouldRoundToZero) {

@@ -185,6 +185,17 @@ TEST_F(XdpProgramTest, LimitsExactlyThePacketsThatAProbeCounts) {
   EXPECT_GT(std::ranges::min(outcome_counts), 1000);
 }
 
+TEST_F(XdpProgramTest, FirstRetransmissionPassesBothRulesOfALink) {
+  for (const char* destination : {"198.18.0.1", "198.18.0.0/24"}) {
+    Rule rule = make_strict_rule(destination);
+    rule.classes = {.retransmitted_rate = {100'000}};
+    set_rule(rule);
+  }
+  EXPECT_EQ(count_passed_syns(make_syn(), 100), kMinBurstSize);
+  std::this_thread::sleep_for(650ms);
+  EXPECT_EQ(count_passed_syns(make_syn(), 100), 100);
+}
+
 TEST_F(XdpProgramTest, BitRateLimitsByPacketSize) {
   Rule rule = make_strict_rule();
   rule.rate = kMaxRuleRate;

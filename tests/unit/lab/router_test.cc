@@ -157,6 +157,33 @@ TEST_F(RuleTableTest, RefusesLateCommandsAndRulesBeyondCapacity) {
   EXPECT_EQ(set_rule("other", 2s, 3s), "rule table is full");
 }
 
+TEST_F(RuleTableTest, EnforcesABitRateAndOnlyCountsADryRun) {
+  Rule rule{
+      .match = {{"edge"}}, .rate = {500}, .expiry = TimePoint(9s), .bit_rate = BitRate{80'000}};
+  table_.execute_command({1, SocketOperation::kSet, rule}, {});
+  EXPECT_NEAR(count_admitted(0s, "edge", {.payload_size = 60}), 100, 2);
+  table_.execute_command({2, SocketOperation::kRemove, rule}, TimePoint(1s));
+  rule.match.is_count_only = true;
+  table_.execute_command({3, SocketOperation::kSet, rule}, TimePoint(1s));
+  EXPECT_EQ(count_admitted(1s, "edge", {.payload_size = 60}), 1000);
+  EXPECT_NEAR(table_.execute_command({}, TimePoint(2s)).rules.at(0).dropped_packet_count.value(),
+              900, 2);
+}
+
+TEST_F(RuleTableTest, FirstRetransmissionPassesBothRulesOfALink) {
+  RuleTable table({}, [](const Json&) {});
+  for (const int length : {8, 32}) {
+    const Rule rule{.match = {{"edge"}, wire::DIRECTION_IN, {{{}, length}, wire::VECTOR_TCP_SYN}},
+                    .rate = kMinRuleRate,
+                    .expiry = TimePoint(9s),
+                    .classes = ClientClasses{{100}}};
+    table.execute_command({1, SocketOperation::kSet, rule}, {});
+  }
+  EXPECT_FALSE(table.admit_packet("edge", wire::DIRECTION_IN, {}));
+  table.advance_time(TimePoint(1s));
+  EXPECT_TRUE(table.admit_packet("edge", wire::DIRECTION_IN, {}));
+}
+
 TEST_F(RuleTableTest, ReportsAndEnforcesItsFeatures) {
   RuleTable table({.rule_features = parse_rule_features("FlowSpec").value()}, [](const Json&) {});
   EXPECT_EQ(table.execute_command({}, {}).features & (kFeatureSources | kFeatureTtlRange),
