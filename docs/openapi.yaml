@@ -596,6 +596,7 @@ components:
             enum: [pending, active, announced, awaiting_approval, dry_run, refused, revoked,
                    withdrawn, expired]
           rate_pps: {type: number}
+          rate_bps: {type: number, description: A second limit on the bits of the IP packets.}
           expires_in_s: {type: number}
           match_count: {type: integer, description: The hosting member's own count.}
           required_match_count: {type: integer}
@@ -603,7 +604,8 @@ components:
           false_match_bound: {type: number}
           refusal: {type: string}
           detail: {type: string}
-          dropped_packet_count: {type: integer}
+          dropped_packet_count: {type: integer, description: A lower bound over all of the lease's rules.}
+          would_drop_packet_count: {type: integer, description: For a dry run whose back end can count.}
           other_affected_links: {type: array, items: {type: string}}
           matched_pps:
             type: [number, "null"]
@@ -625,6 +627,7 @@ components:
         direction: {$ref: "#/components/schemas/Direction", default: in}
         mode: {enum: [ordered, pinned, lifted, automatic]}
         rate_pps: {type: [number, "null"], description: Greater than 0. For ordered and pinned; by default computed.}
+        rate_bps: {type: [number, "null"], description: The same in bits of IP packets. With both the lower one applies.}
 
     SampleHeaders:
       type: array
@@ -652,6 +655,10 @@ components:
         tcp_flags: {type: integer}
         tcp_window: {type: integer}
         ttls: {$ref: "#/components/schemas/Range"}
+        source_ports: {type: array, items: {$ref: "#/components/schemas/Range"}}
+        destination_ports: {type: array, items: {$ref: "#/components/schemas/Range"}}
+        excluded_protocols: {type: array, items: {type: integer}}
+        is_fragment: {type: boolean}
 
     Range:
       type: object

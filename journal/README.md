@@ -79,6 +79,7 @@ Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attem
 
 - [lease-expiry](lease-expiry.md): Expiry that delays cannot extend.
 - [enforcer-state](enforcer-state.md): Leases as annotations on the rules. *Partly superseded.*
+- [filter-language](filter-language.md): Port sets, exclusions, the filter algebra, and what a back end cannot do.
 - [nftables](nftables.md): The nftables back end.
 - [xdp](xdp.md): The XDP back end.
 - [flowspec](flowspec.md): The BGP FlowSpec back end.

@@ -53,3 +53,17 @@ A scripted requester searched one bucket for false matches and ordered a limit w
 found. A tally of only that order's trials confirms the link. With the probe's own trial count the
 order needed 69 matches and was refused. The evaluation budget is per requester and directed link,
 not per incident as first specified, because the requester chooses incident ids.
+
+## Drop counts
+
+A count belonged to one installation of a rule, and the victim added the installations that it had seen. After a lift and a pin the two members therefore
+showed different totals, and the victim never learned the last drops of an expired rule. The enforcer now continues a lease's counter under one
+identifier, so any later report is the whole total.
+
+A router's restart destroys the only copy of the drops since the last listing. Listing more often would only shrink that loss, so the total is
+documented as a lower bound.
+
+## Changing the back end
+
+The old rules were removed at the start, which left a flood unlimited until its requester's next order. Reading the leases from the old back end would
+need its privileges, and an nftables enforcer has no `CAP_BPF`. So the old rules stay for 5 s. A revocation in that time takes effect up to 5 s late.

@@ -56,3 +56,9 @@ BIRD offered graceful restart and long-lived graceful restart in these runs. Wit
 |---|---|---|
 | SIGKILL | 0.11, 0.11, 0.15 s (polled every 0.1 s) | 1.06, 1.20, 1.54 s |
 | SIGSTOP | 7.70, 8.50, 8.29 s | 1.06, 1.13, 1.12 s |
+
+## Fragments
+
+The fragment component was one term with two bits and no match bit, which is valid. Public bug reports show a decoder that kept one bit of such a
+term (osrg/gobgp issue 716) and a router that needs the match bit (issue 1361). Each bit is now a term of its own, with the match bit. A route per
+bit would also suit a router that knows only `is-fragment`, but it would split the rate. Only BIRD and FRR were tested.

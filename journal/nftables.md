@@ -100,3 +100,32 @@ On four Linux routers, a 4,000 pps SYN flood with sources in the victim's prefix
 and limited 1.8 to 2.6 s after it began; the detector waits for two seconds of counts. The victim
 then received 99 to 101 pps under a limit of 100. With every daemon killed, the limit ended after 59
 to 60 s.
+
+## Packets that skip prerouting
+
+Bridged and offloaded packets never reach the prerouting hook.
+
+| Option | Result |
+|---|---|
+| A table of the bridge family | It cannot share the rule's token buckets or counter |
+| Both the ingress and the prerouting hook | A routed packet takes two tokens. Only a packet mark could prevent that, and marks belong to the operator |
+| The ingress hook everywhere | It also sees the frames of VLAN interfaces and macvlans that are other links, which widens the rule |
+| The ingress hook where prerouting is bypassed and the interface serves no other link | Chosen |
+
+## Lengths behind IPv6 extension headers
+
+nftables cannot subtract. A set of (header size, payload length) pairs makes the length exact behind one header of up to 256 bytes. A chain of
+headers has too many combinations, and each header type can be read only once. There the rule errs toward matching, because otherwise a
+second header would evade it.
+
+## Saved rulesets
+
+Loading a saved ruleset starts its timeouts again, so the kernel's remaining time proves nothing. A gate now also holds the boot identifier and the absolute
+expiry. That leaves a ruleset that is loaded within the lease's lifetime, for which the enforcer stores the leases that have ended. A list of
+ended leases alone would have to be kept forever, and a list of live ones would lose every lease of the last unsynced write.
+
+## Several rules with classes on one link
+
+A rule remembered only the SYNs that earlier rules passed. With alerts for a /22 and a /24 in it, behind a rule at the ingress, 45% of the new clients
+timed out. XDP carries the finding from rule to rule in a variable. nftables has none but the packet mark, so a rule records a SYN that it drops in the
+sets of the later rules. Recording every SYN there would make it look recent to them, and so never a retransmission.
