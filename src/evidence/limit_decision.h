@@ -71,7 +71,7 @@ struct FloodFigures {
   double victim_pps = 0;  // The recent peak at the victim's own probes.
   double flood_pps = 0;   // The same before the limits, which rests on other members' counts.
   std::optional<double> tolerated_pps;  // The operator's.
-  std::optional<double> capacity_pps;   // The operator's.
+  std::optional<double> capacity_pps;   // What the victim can serve of the inseparable floods.
   std::optional<double> answered_pps;   // The capacity that the victim's answers suggest.
   double signature_pps = 0;  // The part of `flood_pps` that rules with a signature remove.
 

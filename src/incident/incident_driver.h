@@ -115,6 +115,7 @@ class IncidentDriver {
   VictimMonitor monitor_{loop_, environment_.probes};
   Measurement victim_;  // The latest one that a probe answered, without samples.
   VictimProfile profile_;
+  VictimCapacity capacity_;
   SampleStream own_stream_{SampleSource::kVictim};
   SampleStream offered_stream_{SampleSource::kOffered};
   SampleStream history_stream_{SampleSource::kHistory};
@@ -129,6 +130,8 @@ class IncidentDriver {
   AggregateScope aggregate_scope_{settings_, counts_, leases_};
   EnclosingRules enclosing_rules_{settings_, counts_, leases_};
   EntryRecord record_;
+  Overload overload_;
+  bool has_harmful_rule_ = false;  // The latest plan has withheld one.
 
   // When to send what.
   SampleStream* latest_stream_ = &own_stream_;

@@ -40,6 +40,7 @@ EntryMessage encode_entry(const DirectedLink& link, const EntryVerdict& entry) {
   if (entry.ceiling_pps) message.set_ceiling_pps(*entry.ceiling_pps);
   message.set_suspect_count(entry.suspect_count);
   message.set_normal_count(entry.normal_count);
+  if (entry.judged_pps > 0) message.set_judged_pps(entry.judged_pps);
   return message;
 }
 
@@ -52,7 +53,8 @@ EntryVerdict decode_named_entry(const EntryMessage& message, EntryKind kind) {
           .ceiling_pps =
               message.has_ceiling_pps() ? std::optional(message.ceiling_pps()) : std::nullopt,
           .suspect_count = message.suspect_count(),
-          .normal_count = message.normal_count()};
+          .normal_count = message.normal_count(),
+.judged_pps = message.judged_pps()};
 }
 
 // True if the traffic that leaves the victim's member has fallen while it still enters the
@@ -169,6 +171,8 @@ void EntryRecord::add_hidden_rates(const CountFinder& find_count) {
 
 bool EntryRecord::record_plan(const std::string& incident_id, const LimitPlan& plan,
                               const LeaseSet& leases) {
+  limit_states_ = plan.limit_states;
+  proposals_ = plan.proposals;
   flooded_links_.clear();
   for (const auto& [link, entry] : plan.entries) {
     if (is_named(entry)) flooded_links_.insert(link);
@@ -319,11 +323,14 @@ void EntryRecord::add_to_findings(const CountFinder& find_count,
     const EntryVerdict& entry = entries_.at(*link);
     EntryMessage& message = *select_list(entry, findings).Add() = encode_entry(*link, entry);
     message.set_unlimited_pps(pps);
+    const auto state = limit_states_.find(*link);
+    message.set_limit_state(state == limit_states_.end() ? wire::LIMIT_STATE_NO_FLOOD : state->second);
     message.set_has_flood_ended(is_named(entry) && !flooded_links_.contains(*link));
     message.set_share(pps > 0 ? pps / std::max(pps, total_pps) : 0);
     message.set_offered_pps(find_count(*link).value_or(LinkCount{}).offered_pps);
   }
   for (const auto& link : path_ | std::views::values) *findings.add_path() = link;
+  for (const auto& proposal : proposals_ | std::views::values) *findings.add_proposals() = proposal;
   for (const Vector vector : vectors_) findings.add_vectors(vector);
   findings.mutable_sample_inputs()->Add(sample_inputs_.begin(), sample_inputs_.end());
 }

@@ -43,8 +43,15 @@ void remove_outdated_findings(IncidentView& view) {
   findings.clear_is_delivered_unknown();
   findings.clear_other_vector_pps();
   findings.clear_is_flooded();
-  for (auto& entry : *findings.mutable_ingress()) entry.clear_offered_pps();
-  for (auto& entry : *findings.mutable_reentries()) entry.clear_offered_pps();
+  findings.clear_proposals();
+  findings.clear_overload_cause();
+  findings.clear_capacity_fraction();
+  for (auto* entries : {findings.mutable_ingress(), findings.mutable_reentries()}) {
+    for (Findings::Entry& entry : *entries) {
+      entry.clear_offered_pps();
+      entry.set_limit_state(wire::LIMIT_STATE_NO_FLOOD);
+    }
+  }
   view.unreached.clear();
   view.driver_name.clear();
 }
@@ -68,6 +75,8 @@ void take_entries(Findings& findings, double UnitedEntry::* rate,
       united.*rate += entry.unlimited_pps();
       entry.set_offered_pps(std::max(entry.offered_pps(), united.entry.offered_pps()));
       united.entry.set_offered_pps(entry.offered_pps());
+      entry.set_limit_state(std::max(entry.limit_state(), united.entry.limit_state()));
+      united.entry.set_limit_state(entry.limit_state());
       if (index >= united.list_index) continue;
       united.list_index = index;
       united.entry = std::move(entry);
@@ -164,7 +173,9 @@ void add_missing_names(const Findings& earlier, Findings& findings) {
         {&earlier.reentries(), missing.mutable_reentries()}}) {
     for (const Findings::Entry& entry : *source) {
       if (named_links.contains(get_directed_link(entry))) continue;
-      (*destination->Add() = entry).clear_offered_pps();
+      Findings::Entry& name = *destination->Add() = entry;
+      name.clear_offered_pps();
+      name.clear_limit_state();
     }
   }
   if (!has_named_entry(missing)) return;
@@ -261,6 +272,11 @@ void merge_target_views(std::span<TargetView> parts, bool is_primary_current, In
     take_entries(part, &UnitedEntry::part_pps, entries);
     add_missing_details(part, findings);
     add_missing_limits(part, findings);
+    findings.mutable_proposals()->MergeFrom(part.proposals());
+    if (part.capacity_fraction() > findings.capacity_fraction()) {
+      findings.set_capacity_fraction(part.capacity_fraction());
+      findings.set_overload_cause(part.overload_cause());
+    }
     findings.mutable_limit_history()->MergeFrom(part.limit_history());
     findings.set_is_flooded(findings.is_flooded() || part.is_flooded());
     if (part.is_offered_unknown()) findings.set_is_offered_unknown(true);

@@ -59,7 +59,7 @@ bool needs_update(const TrackedLease& lease, const wire::Limit& limit) {
                      kMinClassReductionFactor) ||
          has_changed(old.classes().retransmitted_pps(), limit.classes().retransmitted_pps(),
                      kMinClassReductionFactor) ||
-         old.placement() != limit.placement();
+         old.placement() != limit.placement() || old.is_dry_run() != limit.is_dry_run();
 }
 
 void end_lease(TrackedLease& lease, wire::LeaseState state, TimePoint now) {

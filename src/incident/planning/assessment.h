@@ -28,6 +28,7 @@ struct EntryVerdict {
   std::optional<double> ceiling_pps;
   uint32_t suspect_count = 0;
   uint32_t normal_count = 0;
+  double judged_pps = 0;  // The rate that was compared with `ceiling_pps`.
 };
 
 struct Verdicts {

@@ -46,7 +46,7 @@ struct TrackedLease {
   uint64_t reported_drop_count = 0;  // At `drop_time`.
 
   bool is_in_force() const;
-  bool is_unenforced() const { return is_desired && !is_in_force(); }
+  bool is_unenforced() const { return is_desired && !is_in_force() && !requested.is_dry_run(); }
   // The member keeps the lease: it is in force, pending, awaiting approval or in dry run.
   bool is_held() const;
   // The member decided not to enforce the lease, at least for now.

@@ -8,11 +8,13 @@
 #include "incident/planning/rule_replacement.h"
 #include "incident/planning/unexplained_traffic.h"
 #include "incident/planning/verdicts.h"
+#include "incident/planning/victim_load.h"
 
 namespace bifrost {
 namespace {
 
-// An operator's order applies to the link's largest group, unless the link has a limit.
+// An operator's order applies to the link's groups that are within their budget. Without any, it
+// applies to the largest group, unless the link has a limit.
 void order_limit(const PlanInput& input, const Verdicts& verdicts, DesiredLimits& limits,
                  const LinkOverride& choice) {
   const DirectedLink link = get_directed_link(choice);
@@ -21,21 +23,28 @@ void order_limit(const PlanInput& input, const Verdicts& verdicts, DesiredLimits
   const auto is_matched = [&](const auto& element) {
     return matches_override(element.first, choice);
   };
-  if (std::ranges::any_of(limits, is_matched)) return;
+  const auto add_limit = [&](const LimitKey& key, const Assessment& assessment) {
+    DesiredLimit desired = build_limit(input, key, assessment);
+    if (is_pinned || assessment.traffic.get_rate_pps() > desired.limit.rate_pps())
+      limits.try_emplace(key, std::move(desired));
+  };
   const std::pair<const LimitKey, Assessment>* largest = nullptr;
+  bool has_proposal = false;
   for (auto element = verdicts.assessments.lower_bound({link});
        element != verdicts.assessments.end() && element->first.link == link; ++element) {
     if (!is_matched(*element)) continue;
+    const auto& [key, assessment] = *element;
+    if (assessment.decision.reason == wire::VERDICT_REASON_WITHIN_BUDGET) {
+      has_proposal = true;
+      add_limit(key, assessment);
+    }
     if (largest == nullptr ||
-        element->second.traffic.sample_count > largest->second.traffic.sample_count) {
+        assessment.traffic.sample_count > largest->second.traffic.sample_count) {
       largest = &*element;
     }
   }
-  if (largest == nullptr) return;
-  DesiredLimit desired = build_limit(input, largest->first, largest->second);
-  if (is_pinned || largest->second.traffic.get_rate_pps() > desired.limit.rate_pps()) {
-    limits.emplace(largest->first, std::move(desired));
-  }
+  if (largest != nullptr && !has_proposal && std::ranges::none_of(limits, is_matched))
+    add_limit(largest->first, largest->second);
 }
 
 }  // namespace
@@ -71,13 +80,19 @@ DesiredLimits reconcile_leases(const PlanInput& input, const Verdicts& verdicts,
   return limits;
 }
 
-LimitPlan plan_limits(const PlanInput& input) {
+LimitPlan plan_limits(PlanInput input) {
+  input.load = measure_victim_load(input);
   const LeaseIndex lease_index = build_lease_index(input);
   Verdicts verdicts = assess_entries(input, lease_index);
   DesiredLimits limits = reconcile_leases(input, verdicts, lease_index);
-  const double unexplained_pps = measure_unexplained_traffic(input, verdicts, limits);
-  return {std::move(verdicts.entries), std::move(limits), std::move(verdicts.vectors),
-          verdicts.flood_time, unexplained_pps};
+  LimitPlan plan{.vectors = verdicts.vectors, .flood_time = verdicts.flood_time,
+    .unexplained_pps = measure_unexplained_traffic(input, verdicts, limits)};
+  plan.proposals = withhold_limits(input, verdicts, limits);
+  plan.limit_states = find_limit_states(input, lease_index, verdicts, limits);
+  plan.overload = explain_overload(input, verdicts, limits, plan.proposals);
+  plan.entries = std::move(verdicts.entries);
+  plan.limits = std::move(limits);
+  return plan;
 }
 
 }  // namespace bifrost

@@ -2,7 +2,8 @@
 // Each stage is a pure function of values, so nothing is stored between calls.
 #pragma once
 
-#include "incident/planning/assessment.h"
+#include "incident/planning/limit_states.h"
+#include "incident/planning/overload.h"
 
 namespace bifrost {
 
@@ -13,6 +14,9 @@ struct LimitPlan {
   TimePoint flood_time = TimePoint::min();  // The latest sign of a flood, limited or not.
   // The victim's suspect traffic that is from no limited or legitimate entry.
   double unexplained_pps = 0;
+  Proposals proposals;
+  LimitStates limit_states;
+  Overload overload;
 };
 
 // Returns the limits that `verdicts`, the held leases and the operator's choices call for.
@@ -20,6 +24,6 @@ DesiredLimits reconcile_leases(const PlanInput& input, const Verdicts& verdicts,
                                const LeaseIndex& lease_index);
 
 // The limits point to samples in `input.streams`.
-LimitPlan plan_limits(const PlanInput& input);
+LimitPlan plan_limits(PlanInput input);
 
 }  // namespace bifrost

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "incident/incident_settings.h"
+#include "incident/planning/capacity_shares.h"
 #include "incident/planning/lease_set.h"
 #include "incident/sampling/history_queue.h"
 #include "incident/sampling/sample_stream.h"
@@ -23,6 +24,9 @@ struct PlanInput {
   FloodFigures figures;
   TimePoint now;
   std::set<LimitKey> narrowed_rules;  // These replace no host rule.
+  VictimCapacity capacity;
+  TrafficRate delivered;  // The victim's latest count.
+  VictimLoad load;  // plan_limits() derives it from the rest.
 };
 
 // A member can report thousands of entries, so no step for one entry iterates over all leases.

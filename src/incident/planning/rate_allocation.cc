@@ -5,6 +5,7 @@
 #include "incident/planning/limit_overlaps.h"
 #include "incident/planning/link_overrides.h"
 #include "incident/planning/observations.h"
+#include "incident/planning/victim_load.h"
 #include "lease/limit_request.h"
 #include "packet/filter_inclusion.h"
 
@@ -19,8 +20,9 @@ double estimate_legitimate_loss(const LinkTraffic& traffic, const TrafficGroup& 
   const double dropped_fraction = 1 - passed_pps / traffic.offered_pps;
   if (rule == group.filter && (group.is_signature || rule != group.plain_filter)) {
     // A ceiling is twice the normal peak.
-    const double normal_pps = std::max(group.ceiling_pps.value_or(0) / 2, group.normal_pps);
-    return normal_pps > 0 ? dropped_fraction * group.normal_pps / normal_pps : 0;
+    const double matched_pps = std::max(group.normal_pps, traffic.proven_pps);
+    const double normal_pps = std::max(group.ceiling_pps.value_or(0) / 2, matched_pps);
+    return normal_pps > 0 ? dropped_fraction * matched_pps / normal_pps : 0;
   }
   if (group.uses_handshakes && traffic.vector_client_pps == 0) return 0;
   // Clients get through by retransmitting, unless the flood fills that class.
@@ -67,11 +69,15 @@ double bound_received_pps(const PlanInput& input, const LimitKey& key, const Lin
 
 }  // namespace
 
-FloodFigures get_vector_figures(const PlanInput& input, Vector vector, const LinkTraffic& traffic) {
-  FloodFigures figures = input.figures;
+FloodFigures get_rule_figures(const PlanInput& input, const DirectedLink& link, const TrafficGroup& group, const RuleLayers& layers, const LinkTraffic& traffic) {
+  const Vector vector = group.filter.vector;
+  FloodFigures figures = layers.has_retransmitted_class ? bound_syn_class(input.figures, input.capacity) : input.figures;
   const auto rate = input.settings.vector_rates.find(get_rate_vector(input, vector));
-  if (rate == input.settings.vector_rates.end()) return figures;
   const SampleStream& stream = *input.streams.front();
+  if (rate == input.settings.vector_rates.end()) {
+    const TrackedLease* lease = input.leases.find_enforced_lease({link, layers.has_signature ? group.filter : group.plain_filter});
+    return share_capacity(figures, input.capacity, input.load, stream.found_groups, group, lease != nullptr && is_idle(*lease, input.now));
+  }
   double delivered_pps = 0;
   for (size_t index = 0; index < std::min(stream.found.totals.size(), stream.found_groups.size());
        ++index) {

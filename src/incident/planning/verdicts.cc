@@ -8,6 +8,7 @@
 #include "incident/planning/observations.h"
 #include "incident/planning/rate_allocation.h"
 #include "incident/planning/rule_selection.h"
+#include "incident/planning/victim_load.h"
 
 namespace bifrost {
 namespace {
@@ -172,6 +173,13 @@ void assess_entry(const PlanInput& input, const LeaseIndex& lease_index, Verdict
       assessment.decision.verdict = wire::VERDICT_UNDECIDED;
       assessment.decision.reason = wire::VERDICT_REASON_TOO_FEW_LABELS;
     }
+    if (input.settings.verdict_policy == wire::VERDICT_POLICY_GATED &&
+        assessment.decision.is_flood() &&
+        assessment.decision.reason != wire::VERDICT_REASON_HANDSHAKES_INCOMPLETE &&
+        is_within_budget(find_budget_fraction(input, stream, group))) {
+      assessment.decision.verdict = wire::VERDICT_UNDECIDED;
+      assessment.decision.reason = wire::VERDICT_REASON_WITHIN_BUDGET;
+    }
     const LinkTraffic& traffic = assessment.traffic;
     const LimitDecision& decision = assessment.decision;
     assessment.placement = get_placement(judged.kind);
@@ -195,6 +203,7 @@ void assess_entry(const PlanInput& input, const LeaseIndex& lease_index, Verdict
       best_rank = rank;
       judged.verdict = decision.verdict;
       judged.reason = decision.reason;
+      judged.judged_pps = traffic.get_rate_pps();
       judged.ceiling_pps = traffic.ceiling_pps ? traffic.ceiling_pps : group.ceiling_pps;
     }
     // Only an operator limits proven traffic.
@@ -226,7 +235,7 @@ Assessment assess_group(const PlanInput& input, const DirectedLink& link,
     }
   }
   const RuleLayers layers = select_rule_layers(input, link, groups, group, assessment.traffic);
-  const FloodFigures figures = get_vector_figures(input, group.filter.vector, assessment.traffic);
+  const FloodFigures figures = get_rule_figures(input, link, group, layers, assessment.traffic);
   assessment.decision = decide_limit(assessment.traffic, group, figures, layers);
   add_traversing_shares(input, link, figures, layers, assessment);
   return assessment;

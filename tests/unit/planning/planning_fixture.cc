@@ -2,7 +2,13 @@
 
 #include <ranges>
 
+#include "packet/packet_builder.h"
+
 namespace bifrost {
+
+DigestInput UdpPacket::build_input() const {
+  return build_digest_input({.source = parse_prefix("192.0.2.1")->address, .destination = parse_prefix("198.18.0.1")->address, .protocol = kProtocolUdp, .source_port = source_port, .destination_port = destination_port, .payload_size = payload_size});
+}
 
 PlanningTest::PlanningTest() {
   set_rule_features(~RuleFeatures{0});
@@ -25,7 +31,7 @@ size_t PlanningTest::add_signature_group(uint16_t source_port, double ceiling_pp
 }
 
 void PlanningTest::add_traffic(const DirectedLink& link, size_t group_index, double pps,
-                               double ceiling_pps) {
+                               double ceiling_pps, const UdpPacket& packet) {
   constexpr uint32_t kSampleCount = 100;
   const size_t group_count = stream_.groups.size();
   std::vector<ConfirmedEntry>& entries = stream_.found.entries;
@@ -41,11 +47,12 @@ void PlanningTest::add_traffic(const DirectedLink& link, size_t group_index, dou
   }
   entry->traffic[group_index] = {
       .sample_count = kSampleCount, .delivered_pps = pps, .vector_sample_count = kSampleCount};
-  entry->groups[group_index] = {.samples = {std::vector<Sample>(kSampleCount, {.time = now_})},
+  entry->groups[group_index] = {.samples = {std::vector<Sample>(kSampleCount, {.input = packet.build_input(), .time = now_})},
                                 .is_confirmed = true};
   stream_.found.totals.resize(group_count);
   stream_.found.totals[group_index].delivered_pps += pps;
   figures_.flood_pps = figures_.victim_pps += pps;
+  delivered_ += TrafficRate::from_packets(pps, packet.build_input().get_packet_size());
   // The plain filter also counts the packets of its signatures.
   const double plain_pps = reports_[{link, kUdp}].offered_pps() + pps;
   set_count({link, get_filter(group_index)}, pps, ceiling_pps);
@@ -105,7 +112,7 @@ PlanInput PlanningTest::get_input() {
        .result = result,
        .reports = {{kMember, {}}}});
   stream_.found_groups = stream_.groups;
-  return {settings_, streams_, counts_, leases_, figures_, now_};
+  return {settings_, streams_, counts_, leases_, figures_, now_, {}, capacity_, delivered_};
 }
 
 }  // namespace bifrost

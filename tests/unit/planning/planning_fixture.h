@@ -9,6 +9,14 @@
 
 namespace bifrost {
 
+struct UdpPacket {
+  uint16_t source_port = 123;
+  uint16_t destination_port = 443;
+  uint16_t payload_size = 34;  // Takes 100 bytes on the line.
+
+  DigestInput build_input() const;
+};
+
 class PlanningTest : public testing::Test {
  protected:
   static constexpr Asn kMember{64513};
@@ -25,8 +33,8 @@ class PlanningTest : public testing::Test {
     return stream_.groups[group_index].filter;
   }
 
-  // Gives one group on `link` 100 samples and a count of `pps`.
-  void add_traffic(const DirectedLink& link, size_t group_index, double pps, double ceiling_pps);
+  // Gives one group on `link` 100 samples like `packet` and a count of `pps`.
+  void add_traffic(const DirectedLink& link, size_t group_index, double pps, double ceiling_pps, const UdpPacket& packet = {});
   void set_count(const LimitKey& key, double pps, double ceiling_pps);
   // The lease has been in force for 30 s, and its latest sign of a flood is `flood_age` old.
   TrackedLease& add_lease(const LimitKey& key, double rate_pps, Duration flood_age = 1s);
@@ -41,6 +49,8 @@ class PlanningTest : public testing::Test {
   SampleStream stream_{SampleSource::kVictim};
   LeaseSet leases_;
   FloodFigures figures_;
+  VictimCapacity capacity_;
+  TrafficRate delivered_;
 
  private:
   const std::array<SampleStream*, 1> streams_{&stream_};

@@ -1,0 +1,30 @@
+#include "incident/findings/limit_state.h"
+
+#include "incident/planning/desired_limit.h"
+#include "lease/lease.h"
+
+namespace bifrost {
+
+wire::LimitState get_limit_state(const IncidentView& incident,
+                                 const wire::IncidentFindings::Entry& entry) {
+  if (entry.limit_state() > wire::LIMIT_STATE_NO_FLOOD) return entry.limit_state();
+  const DirectedLink link = get_directed_link(entry);
+  // A stored entry, or one from a driver before revision 2, has no state.
+  const bool has_state = entry.limit_state() != wire::LIMIT_STATE_UNSPECIFIED;
+  for (const wire::IncidentFindings::Lease& lease : incident.findings.limits()) {
+    const std::optional<LimitKey> key = has_state ? std::nullopt : parse_limit_key(lease);
+    if (key && key->link == link && has_rule(lease.status().state()))
+      return wire::LIMIT_STATE_LIMITED;
+  }
+  // Without its count, an entry may still carry the flood that the victim receives.
+  const bool may_be_flooded = (!has_state && !entry.has_flood_ended()) ||
+                              (entry.is_offered_unknown() && incident.findings.is_flooded());
+  if (entry.verdict() != wire::VERDICT_FLOOD || !may_be_flooded) return wire::LIMIT_STATE_NO_FLOOD;
+  const auto is_lift = [&](const LinkOverride& choice) {
+    return choice.mode() == LinkOverride::MODE_LIFTED && get_directed_link(choice) == link;
+  };
+  return std::ranges::any_of(incident.link_overrides, is_lift) ? wire::LIMIT_STATE_LIFTED
+                                                               : wire::LIMIT_STATE_UNLIMITED;
+}
+
+}  // namespace bifrost

@@ -1,0 +1,87 @@
+#include "incident/planning/capacity_shares.h"
+
+namespace bifrost {
+namespace {
+
+// The rules' rates never add up to more than the operator tolerates, so an idle link keeps only
+// this part of its share. It keeps all of its share of a capacity, which its clients need at once.
+constexpr double kIdleShareFraction = 0.1;
+
+// The traffic that the rules without a separable signature must reduce.
+struct InseparableLoad {
+  TrafficRate total;
+  double vector_pps = 0;
+};
+
+InseparableLoad sum_inseparable_load(const VictimLoad& load, std::span<const TrafficGroup> groups,
+                                     Vector vector) {
+  InseparableLoad sum;
+  const auto rates = load.group_rates.find(SampleSource::kVictim);
+  if (rates == load.group_rates.end()) return sum;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    const TrafficGroup& group = groups[index];
+    if (is_separable(group) || group.is_proven || (group.is_outside_flood && !group.is_signature))
+      continue;
+    sum.total += rates->second[index];
+    if (group.plain_filter.vector == vector) sum.vector_pps += rates->second[index].pps;
+  }
+  return sum;
+}
+
+}  // namespace
+
+FloodFigures share_capacity(FloodFigures figures, const VictimCapacity& capacity,
+                            const VictimLoad& load, std::span<const TrafficGroup> groups,
+                            const TrafficGroup& group, bool is_idle) {
+  const Vector vector = group.plain_filter.vector;
+  if (figures.tolerated_pps) {
+    if (load.idle_peak_pps > 0 && load.idle_peak_pps < load.limited_peak_pps) {
+      *figures.tolerated_pps *= (is_idle ? kIdleShareFraction : 1) * figures.flood_pps /
+                                (figures.flood_pps - (1 - kIdleShareFraction) * load.idle_peak_pps);
+    }
+    return figures;
+  }
+  const double idle_peak_pps = is_idle ? 0 : load.idle_peak_pps;
+  TrafficRate unlimited;
+  double unlimited_vector_pps = 0;
+  for (const auto& [each, rate] : load.unlimited_rates) {
+    unlimited += rate;
+    if (each == vector) unlimited_vector_pps = rate.pps;
+  }
+  const InseparableLoad inseparable = sum_inseparable_load(load, groups, vector);
+  const double flood_pps =
+      std::max(kMinFloodPps, std::max(figures.flood_pps - unlimited.pps, load.limited_peak_pps) -
+                                 figures.signature_pps - idle_peak_pps);
+  unlimited += capacity.background;
+
+  std::optional<double> available_pps;
+  if (capacity.has_packet_rate(group)) {
+    available_pps = capacity.packet_rate->pps - unlimited_vector_pps;
+  } else if (const auto service = capacity.services.find(vector);
+             service != capacity.services.end()) {
+    const double vector_pps = inseparable.vector_pps - unlimited_vector_pps - idle_peak_pps;
+    available_pps = (service->second.estimate_capacity_pps() - unlimited_vector_pps) * flood_pps /
+                    (vector_pps > 0 ? std::min(flood_pps, vector_pps) : flood_pps);
+  }
+  // No host serves as many SYNs as its link carries.
+  if (capacity.line_rate && inseparable.total.line_bps > 0 &&
+      (available_pps || vector != wire::VECTOR_TCP_SYN)) {
+    const double line_pps = (capacity.line_rate->bps - unlimited.line_bps) * inseparable.total.pps /
+                            inseparable.total.line_bps;
+    available_pps = std::min(available_pps.value_or(INFINITY), line_pps);
+  }
+  if (!available_pps) return figures;
+  figures.capacity_pps = std::max(0.0, *available_pps);
+  figures.flood_pps = flood_pps + figures.signature_pps;
+  return figures;
+}
+
+FloodFigures bound_syn_class(FloodFigures figures, const VictimCapacity& capacity) {
+  if (figures.answered_pps && capacity.peak_syn_answer_pps) {
+    figures.answered_pps =
+        std::min(*figures.answered_pps, kCapacityProbingFactor * *capacity.peak_syn_answer_pps);
+  }
+  return figures;
+}
+
+}  // namespace bifrost

@@ -1,0 +1,30 @@
+// Divides the victim's capacity among the rules that cannot spare clients. The traffic without a
+// rule is served first, and all of those rules pass the same fraction of their floods.
+#pragma once
+
+#include "evidence/limit_decision.h"
+#include "incident/planning/victim_capacity.h"
+#include "incident/sampling/sample_stream.h"
+
+namespace bifrost {
+
+struct VictimLoad {
+  // By found group, before the limits. Empty unless a capacity or the gate needs them.
+  std::map<SampleSource, std::vector<TrafficRate>> group_rates;
+  // What the victim receives from the groups and links that need no rule.
+  std::map<Vector, TrafficRate> unlimited_rates;
+  double limited_peak_pps = 0;  // Of all leases.
+  double idle_peak_pps = 0;     // The part of that from leases without a current flood.
+};
+
+// Returns `figures` with the capacity that the rule of `group` divides by its link's part of the
+// flood. `groups` are the victim's own. `is_idle` is that of the rule's lease.
+FloodFigures share_capacity(FloodFigures figures, const VictimCapacity& capacity,
+                            const VictimLoad& load, std::span<const TrafficGroup> groups,
+                            const TrafficGroup& group, bool is_idle);
+
+// Returns `figures` for a rule with a class for retransmitted SYNs, which clients pass whether the
+// rate is high or not.
+FloodFigures bound_syn_class(FloodFigures figures, const VictimCapacity& capacity);
+
+}  // namespace bifrost

@@ -1,0 +1,106 @@
+#include "incident/planning/limit_states.h"
+
+#include "common/protocol_limits.h"
+#include "incident/planning/link_overrides.h"
+#include "packet/filter_algebra.h"
+
+namespace bifrost {
+namespace {
+
+// Signatures of one flood with different fields miss less than this part of it.
+constexpr double kMaxUnmatchedFraction = 0.1;
+
+using RulesByLink = std::map<DirectedLink, std::set<TrafficFilter>>;
+
+RulesByLink collect_rules_in_force(const PlanInput& input) {
+  RulesByLink rules;
+  for (const auto& [link, rule] : input.counts.list_rules()) rules[link].insert(rule);
+  // The answer to an order is newer than the latest report.
+  for (const auto& [key, lease] : input.leases.get_leases()) {
+    if (!lease.is_in_force()) rules[key.link].erase(key.rule);
+  }
+  for (const auto& [key, lease] : input.leases.get_leases()) {
+    if (lease.is_in_force()) rules[key.link].insert(key.rule);
+  }
+  return rules;
+}
+
+// The samples lack what the rules drop, so the unmatched ones are compared with the link's count.
+bool matches_flood(const std::set<TrafficFilter>& rules, const TrafficFilter& flood,
+                   const Assessment* assessment) {
+  const auto has_rule = [&](const auto& predicate) { return std::ranges::any_of(rules, predicate); };
+  if (has_rule([&](const auto& rule) { return contains(rule, flood); })) return true;
+  if (!has_rule([&](const auto& rule) { return intersects(rule, flood); })) return false;
+  if (assessment == nullptr || assessment->evidence->samples.empty()) return true;
+  const std::vector<Sample>& samples = assessment->evidence->samples;
+  double unmatched_fraction =
+      static_cast<double>(std::ranges::count_if(samples, [&](const Sample& sample) {
+        return !has_rule([&](const auto& rule) { return rule.matches(sample.input); });
+      })) /
+      static_cast<double>(samples.size());
+  if (const LinkTraffic& traffic = assessment->traffic; traffic.offered_pps > traffic.delivered_pps &&
+      traffic.delivered_pps > 0) {
+    unmatched_fraction *= traffic.delivered_pps / traffic.offered_pps;
+  }
+  return unmatched_fraction <= kMaxUnmatchedFraction;
+}
+
+bool passes_flood(const PlanInput& input, const LimitKey& key, const DesiredLimit& desired) {
+  const TrackedLease* lease = input.leases.find_enforced_lease(key);
+  const double flood_pps = std::max(desired.get_peak_pps(), desired.flood_pps);
+  return lease != nullptr && flood_pps > 0 && lease->status->limit().rate_pps() >= flood_pps &&
+         (desired.is_manual || desired.flood_time > input.now - kEvidenceWindow);
+}
+
+// The flood of a boundary is limited by a fallback on the next link, or upstream at a member that
+// no longer answers.
+bool is_limited_elsewhere(const PlanInput& input, const LeaseIndex& lease_index,
+                          const DirectedLink& link, const EntryVerdict& boundary) {
+  double passed_pps = 0;
+  for (const auto& [key, lease] : lease_index.uncounted_leases) passed_pps += lease.get_total_pps();
+  if (boundary.judged_pps < kMinEvasionFactor * passed_pps) return true;
+  return std::ranges::any_of(input.streams, [&](const SampleStream* stream) {
+    return std::ranges::any_of(stream->found.entries, [&](const ConfirmedEntry& entry) {
+      return entry.key.kind == EntryKind::kAdjacent && entry.upstream_asn == link.asn &&
+             std::ranges::any_of(input.leases.find_link_leases(entry.key.link) | std::views::values,
+                                 &TrackedLease::is_in_force);
+    });
+  });
+}
+
+}  // namespace
+
+LimitStates find_limit_states(const PlanInput& input, const LeaseIndex& lease_index,
+                              const Verdicts& verdicts, const DesiredLimits& limits) {
+  RulesByLink rules = collect_rules_in_force(input);
+  LimitStates states;
+  const auto add_flood = [&](const LimitKey& key, const Assessment* assessment) {
+    const auto desired = limits.find(key);
+    wire::LimitState state = wire::LIMIT_STATE_UNLIMITED;
+    if (matches_flood(rules[key.link], key.rule, assessment)) {
+      state = desired != limits.end() && passes_flood(input, key, desired->second)
+                  ? wire::LIMIT_STATE_PASSED
+                  : wire::LIMIT_STATE_LIMITED;
+    } else if (get_override_mode(input, key) == LinkOverride::MODE_LIFTED) {
+      state = wire::LIMIT_STATE_LIFTED;
+    }
+    states[key.link] = std::max(states[key.link], state);
+  };
+  for (const auto& [key, assessment] : verdicts.assessments) {
+    if (assessment.decision.is_flood() || limits.contains(key)) add_flood(key, &assessment);
+  }
+  for (const LimitKey& key : limits | std::views::keys) {
+    if (!verdicts.assessments.contains(key)) add_flood(key, nullptr);
+  }
+  for (const auto& [link, entry] : verdicts.entries) {
+    if (entry.verdict != wire::VERDICT_FLOOD || states.contains(link)) continue;
+    if (entry.kind == EntryKind::kBoundary && is_limited_elsewhere(input, lease_index, link, entry)) {
+      states[link] = wire::LIMIT_STATE_LIMITED;
+    } else {
+      add_flood({link, input.settings.filter}, nullptr);
+    }
+  }
+  return states;
+}
+
+}  // namespace bifrost

@@ -1,0 +1,45 @@
+#include "incident/planning/query_order.h"
+
+#include "incident/planning/capacity_shares.h"
+#include "lease/limit_request.h"
+
+namespace bifrost {
+namespace {
+
+// The completed handshakes stay, because they raise the link's ceiling for ACKs. No release derives
+// a flood from them.
+void remove_suspect_samples(const WeightedSamples& samples, wire::LimitRequest::Group& group) {
+  std::vector<uint32_t> indexes = *decode_index_set(group.samples(), samples.samples.size());
+  std::erase_if(indexes, [&](uint32_t index) {
+    return samples.details[index].handshake != Handshake::kComplete;
+  });
+  *group.mutable_samples() = encode_index_set(indexes);
+}
+
+}  // namespace
+
+wire::LimitRequest build_query_order(const WeightedSamples& samples,
+                                     std::span<const TrafficGroup> groups,
+                                     std::span<const TrafficRate> rates, FloodFigures figures,
+                                     const VictimCapacity& capacity, wire::VerdictPolicy policy) {
+  // The request has one capacity, so the largest vector that needs it determines it.
+  std::optional<size_t> largest;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    if (!is_separable(groups[index]) && !groups[index].is_outside_flood && (!largest || rates[index].pps > rates[*largest].pps))
+      largest = index;
+  }
+  if (largest) {
+    const VictimLoad load{.group_rates = {{SampleSource::kVictim, {rates.begin(), rates.end()}}}};
+    figures.capacity_pps = share_capacity(figures, capacity, load, groups, groups[*largest], false).capacity_pps;
+  }
+  wire::LimitRequest request =
+      encode_limit_request(samples, groups, bound_syn_class(figures, capacity));
+  if (policy != wire::VERDICT_POLICY_GATED) return request;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    if (is_within_budget(get_budget_fraction(capacity, groups, rates, index)))
+      remove_suspect_samples(samples, *request.mutable_groups(static_cast<int>(index)));
+  }
+  return request;
+}
+
+}  // namespace bifrost

@@ -1,0 +1,17 @@
+// The order that travels with a query. The ingress decides on it without the victim's settings, so
+// it has only the groups that those settings would let a verdict limit.
+#pragma once
+
+#include "incident/planning/victim_capacity.h"
+#include "proto/query.pb.h"
+#include "evidence/limit_decision.h"
+
+namespace bifrost {
+
+// `rates` is measure_group_rates() of `groups` and `samples`.
+wire::LimitRequest build_query_order(const WeightedSamples& samples,
+                                     std::span<const TrafficGroup> groups,
+                                     std::span<const TrafficRate> rates, FloodFigures figures,
+                                     const VictimCapacity& capacity, wire::VerdictPolicy policy);
+
+}  // namespace bifrost

@@ -1,0 +1,66 @@
+// What the victim can serve, and how much of that its traffic takes. See journal/verdict-gate.md.
+#pragma once
+
+#include "common/bit_rate.h"
+#include "evidence/separability.h"
+#include "incident/sampling/service_capacity.h"
+
+namespace bifrost {
+
+// A probe behind a full link counts at most its capacity, less the sampling error.
+inline constexpr double kSaturatedFraction = 0.95;
+
+struct TrafficRate {
+  double pps = 0;
+  double line_bps = 0;  // With the Ethernet framing.
+
+  // `pps` packets with the mean IP size `packet_size`.
+  static TrafficRate from_packets(double pps, double packet_size) {
+    return {pps, compute_line_rate({pps}, {kBitsPerByte * packet_size * pps}).bps};
+  }
+  TrafficRate operator+(TrafficRate other) const {
+    return {pps + other.pps, line_bps + other.line_bps};
+  }
+  TrafficRate& operator+=(TrafficRate other) { return *this = *this + other; }
+};
+
+struct VictimCapacity {
+  std::optional<PacketRate> packet_rate;  // The operator's.
+  std::optional<BitRate> line_rate;       // The operator's.
+  TrafficRate background;  // The normal traffic that the incident's filter does not match.
+  ServiceCapacities services;
+  std::optional<double> peak_syn_answer_pps;
+
+  // False if the vector's earlier peak exceeds `packet_rate`, which then describes another service.
+  bool has_packet_rate(const TrafficGroup& group) const;
+  // Returns the part of `line_rate` that `rate` and the background take.
+  std::optional<double> get_line_fraction(TrafficRate rate) const;
+  // Returns the part of `packet_rate`, or of the rate at which the victim has left requests
+  // unanswered, that `pps` of the vector of `group` take.
+  std::optional<double> get_packet_fraction(const TrafficGroup& group, double pps) const;
+};
+
+TrafficRate measure_background(const NormalTraffic& normal, const TrafficFilter& filter);
+
+// Returns the rate of each of `groups` in `samples`, plus what its rules drop.
+std::vector<TrafficRate> measure_group_rates(std::span<const TrafficGroup> groups,
+                                             const WeightedSamples& samples,
+                                             std::span<const LimitedTraffic> limited);
+
+// Returns the load as a multiple of the budget of the group at `index`: the known capacities,
+// or else the ceiling of its vector. Absent if neither is known. `rates` has one element per group.
+std::optional<double> get_budget_fraction(const VictimCapacity& capacity,
+                                          std::span<const TrafficGroup> groups,
+                                          std::span<const TrafficRate> rates, size_t index);
+
+// An unknown budget does not restrain a verdict.
+inline bool is_within_budget(std::optional<double> fraction) {
+  return fraction && *fraction < kSaturatedFraction;
+}
+
+// A flood in one group exempts the others from the rate test. This ends the exemption of each
+// vector above its ceiling if the victim would be saturated even without the separable floods.
+void enable_rate_tests(const VictimCapacity& capacity, std::span<const TrafficRate> rates,
+                       std::span<TrafficGroup> groups);
+
+}  // namespace bifrost

@@ -1,0 +1,32 @@
+// Estimates from the victim's answers how many UDP or ICMP requests it can serve. SYNs have the
+// exact outcomes of VictimProfile instead.
+#pragma once
+
+#include <map>
+
+#include "incident/sampling/measurement.h"
+
+namespace bifrost {
+
+// A victim that answers everything has not shown its capacity. A rate of this multiple of its
+// answers lets it show more in each round, and exceeds its capacity by no more than that.
+inline constexpr double kCapacityProbingFactor = 2;
+
+struct ServiceCapacity {
+  double served_pps = 0;      // The highest, since it last left requests unanswered.
+  bool is_saturated = false;  // It has done so.
+
+  double estimate_capacity_pps() const {
+    return is_saturated ? served_pps : kCapacityProbingFactor * served_pps;
+  }
+};
+
+// By the vector of the requests. It has only those of which the victim has answered more than its
+// earlier peak: the answers of a victim that ignores a flood do not show its capacity.
+using ServiceCapacities = std::map<Vector, ServiceCapacity>;
+
+// `samples` are the victim's latest, and `profile` is from the same measurement.
+void update_service_capacities(const WeightedSamples& samples, const VictimProfile& profile,
+                               ServiceCapacities& capacities);
+
+}  // namespace bifrost

@@ -1,0 +1,121 @@
+#include "planning_fixture.h"
+
+namespace bifrost {
+namespace {
+
+// A flood without a signature on kEdge, and 200 pps of clients on kOtherEdge.
+class CapacityTest : public PlanningTest {
+ protected:
+  void add_plain_flood(const UdpPacket& packet = {}) {
+    const size_t plain = add_plain_group(600);
+    add_traffic(kEdge, plain, 10'000, 200, packet);
+    add_traffic(kOtherEdge, plain, 200, 400);
+  }
+  double get_rate_pps(const LimitKey& key) { return get_plan().limits.at(key).limit.rate_pps(); }
+};
+
+TEST_F(CapacityTest, PlainRulePassesWhatTheOtherLinksLeave) {
+  add_plain_flood();
+  capacity_.packet_rate = PacketRate{3000};
+  EXPECT_NEAR(get_rate_pps({kEdge, kUdp}), 2800, 1);
+}
+
+TEST_F(CapacityTest, LinkCapacityIsDividedByTheFloodsPacketSize) {
+  add_plain_flood({.payload_size = 934});
+  capacity_ = {.packet_rate = PacketRate{50'000}, .line_rate = BitRate{8e6}};
+  EXPECT_NEAR(get_rate_pps({kEdge, kUdp}), 980, 25);
+}
+
+TEST_F(CapacityTest, AnswersGiveTheCapacityWithoutASetting) {
+  add_plain_flood();
+  capacity_.services[wire::VECTOR_UDP] = {.served_pps = 3000, .is_saturated = true};
+  EXPECT_NEAR(get_rate_pps({kEdge, kUdp}), 2800, 1);
+}
+
+TEST_F(CapacityTest, SignatureThatMatchesManyClientsPassesTheCapacity) {
+  const size_t signature = add_signature_group(123, 600);
+  add_traffic(kEdge, signature, 10'000, 600);
+  capacity_.packet_rate = PacketRate{3000};
+  stream_.groups[signature].normal_pps = 10;
+  EXPECT_EQ(get_rate_pps({kEdge, get_filter(signature)}), 70);
+  stream_.groups[signature].normal_pps = 40;
+  EXPECT_EQ(get_rate_pps({kEdge, get_filter(signature)}), 3000);
+}
+
+TEST_F(CapacityTest, SynClassIsAtMostTwiceTheAnswers) {
+  capacity_.peak_syn_answer_pps = 1000;
+  EXPECT_EQ(bound_syn_class({.answered_pps = 8000}, capacity_).answered_pps, 2000);
+  EXPECT_EQ(bound_syn_class({.answered_pps = 1000}, capacity_).answered_pps, 1000);
+}
+
+TEST_F(CapacityTest, SmallSignatureDoesNotExemptTheRestOfAnOverload) {
+  add_signature_group(123, 230'000);
+  TrafficGroup& rest = stream_.groups[add_plain_group(230'000)];
+  const std::array rates{TrafficRate::from_packets(81'000, 500),
+                         TrafficRate::from_packets(900'000, 500)};
+  for (const double capacity_bps : {10e9, 2e9}) {
+    rest.is_outside_flood = true;
+    enable_rate_tests({.line_rate = BitRate{capacity_bps}}, rates, stream_.groups);
+    EXPECT_EQ(rest.is_outside_flood, capacity_bps == 10e9);
+  }
+}
+
+TEST_F(CapacityTest, SeparableFloodDoesNotExposeACrowd) {
+  add_signature_group(123, 200);
+  TrafficGroup& crowd = stream_.groups[add_plain_group(200)];
+  crowd.is_outside_flood = true;
+  enable_rate_tests({.packet_rate = PacketRate{1000}},
+                    std::array{TrafficRate{.pps = 9000}, TrafficRate{.pps = 700}}, stream_.groups);
+  EXPECT_TRUE(crowd.is_outside_flood);
+}
+
+TEST_F(CapacityTest, OverloadHasTheCauseOfItsLargestPart) {
+  add_plain_flood();
+  EXPECT_EQ(get_plan().overload.capacity_fraction, std::nullopt);
+  capacity_.packet_rate = PacketRate{20'000};
+  EXPECT_EQ(get_plan().overload.cause, wire::OVERLOAD_CAUSE_NONE);
+  capacity_.packet_rate = PacketRate{5100};
+  EXPECT_EQ(get_plan().overload.capacity_fraction, 2);
+  EXPECT_EQ(get_plan().overload.cause, wire::OVERLOAD_CAUSE_UNENFORCED_LIMIT);
+  add_lease({kEdge, kUdp}, 4900);
+  EXPECT_EQ(get_plan().overload.cause, wire::OVERLOAD_CAUSE_INSEPARABLE_FLOOD);
+  leases_.get_leases().clear();
+  add_override(kEdge, LinkOverride::MODE_LIFTED);
+  EXPECT_EQ(get_plan().overload.cause, wire::OVERLOAD_CAUSE_OPERATOR_CHOICE);
+  settings_.link_overrides.clear();
+  set_count({kEdge, kUdp}, 10'000, 20'000);
+  EXPECT_EQ(get_plan().overload.cause, wire::OVERLOAD_CAUSE_NO_FLOOD_VERDICT);
+  stream_.found.entries.erase(stream_.found.entries.begin());
+  EXPECT_EQ(get_plan().overload.cause, wire::OVERLOAD_CAUSE_UNTRACED);
+}
+
+// Returns what the victim's probe reports for 3 s of 4,000 requests per second.
+ServiceCapacities measure_service(int answered_percentage, double answer_pps) {
+  WeightedSamples samples{.duration = 3s};
+  for (int index = 0; index < 3000; ++index) {
+    samples.add_sample({.input = UdpPacket{}.build_input(), .time = TimePoint(1ms * index)},
+                       {.weight = 4,
+                        .flow = index % 100 < answered_percentage ? FlowLabel::kAnswered
+                                                                  : FlowLabel::kUnknown});
+  }
+  VictimProfile profile;
+  profile.normal.ceilings_pps.emplace().fill(1000);
+  profile.answers.pps[wire::VECTOR_UDP] = answer_pps;
+  ServiceCapacities capacities;
+  update_service_capacities(samples, profile, capacities);
+  return capacities;
+}
+
+TEST(ServiceCapacityTest, IsTheAnswerRateOnceRequestsGoUnanswered) {
+  EXPECT_EQ(measure_service(40, 1600).at(wire::VECTOR_UDP).estimate_capacity_pps(), 1600);
+  EXPECT_EQ(measure_service(100, 4000).at(wire::VECTOR_UDP).estimate_capacity_pps(), 8000);
+}
+
+TEST(ServiceCapacityTest, IsUnknownIfTheVictimAnswersOnlyItsClients) {
+  EXPECT_TRUE(measure_service(10, 400).empty());
+  // Each request gets eight packets.
+  EXPECT_TRUE(measure_service(10, 3200).empty());
+}
+
+}  // namespace
+}  // namespace bifrost
