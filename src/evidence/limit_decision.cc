@@ -187,16 +187,21 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
   // The link's counts leave out its proven packets, which take the rule's tokens too.
   const double capacity_share_pps =
       figures.capacity_pps && !figures.tolerated_pps
-          ? traffic.proven_pps + *figures.capacity_pps * link_pps / std::max({flood_pps - figures.signature_pps, link_pps, kMinFloodPps})
+          ? traffic.proven_pps +
+                *figures.capacity_pps * link_pps /
+                    std::max({flood_pps - figures.signature_pps, link_pps, kMinFloodPps})
           : 0;
   if (group.is_signature && layers.has_signature) {
-    const double normal_pps = std::max({traffic.client_pps, traffic.proven_pps, std::min(group.normal_pps, ceiling_pps)});
+    const double normal_pps =
+        std::max({traffic.client_pps, traffic.proven_pps, std::min(group.normal_pps, ceiling_pps)});
     const double rate_pps = 2 * normal_pps + share_pps;
     const bool spares_clients = normal_pps > 0 && layers.has_retransmitted_class &&
                                 group.filter.vector == wire::VECTOR_TCP_SYN;
     return {.filter = group.filter,
-            .rate_pps = spares_clients || is_separable(group) ? rate_pps : std::max(rate_pps, capacity_share_pps),
-.retransmitted_pps = spares_clients ? 2 * normal_pps : 0,
+            .rate_pps = spares_clients || is_separable(group)
+                            ? rate_pps
+                            : std::max(rate_pps, capacity_share_pps),
+            .retransmitted_pps = spares_clients ? 2 * normal_pps : 0,
             .flood_threshold_pps = get_threshold_pps(2 * normal_pps)};
   }
 

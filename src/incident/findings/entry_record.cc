@@ -54,7 +54,7 @@ EntryVerdict decode_named_entry(const EntryMessage& message, EntryKind kind) {
               message.has_ceiling_pps() ? std::optional(message.ceiling_pps()) : std::nullopt,
           .suspect_count = message.suspect_count(),
           .normal_count = message.normal_count(),
-.judged_pps = message.judged_pps()};
+          .judged_pps = message.judged_pps()};
 }
 
 // True if the traffic that leaves the victim's member has fallen while it still enters the
@@ -324,7 +324,8 @@ void EntryRecord::add_to_findings(const CountFinder& find_count,
     EntryMessage& message = *select_list(entry, findings).Add() = encode_entry(*link, entry);
     message.set_unlimited_pps(pps);
     const auto state = limit_states_.find(*link);
-    message.set_limit_state(state == limit_states_.end() ? wire::LIMIT_STATE_NO_FLOOD : state->second);
+    message.set_limit_state(state == limit_states_.end() ? wire::LIMIT_STATE_NO_FLOOD
+                                                         : state->second);
     message.set_has_flood_ended(is_named(entry) && !flooded_links_.contains(*link));
     message.set_share(pps > 0 ? pps / std::max(pps, total_pps) : 0);
     message.set_offered_pps(find_count(*link).value_or(LinkCount{}).offered_pps);

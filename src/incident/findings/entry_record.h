@@ -39,7 +39,7 @@ class EntryRecord {
   std::map<DirectedLink, EntryVerdict> entries_;
   std::set<DirectedLink> flooded_links_;    // Those that the latest plan names or limits.
   std::set<DirectedLink> uncounted_links_;  // Only their limits have shown them so far.
-  LimitStates limit_states_;  // Of the latest plan, like the next.
+  LimitStates limit_states_;                // Of the latest plan, like the next.
   Proposals proposals_;
   EntryRates rates_;
   TimePoint first_name_time_ = TimePoint::max();  // The start of that round.

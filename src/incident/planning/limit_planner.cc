@@ -85,8 +85,9 @@ LimitPlan plan_limits(PlanInput input) {
   const LeaseIndex lease_index = build_lease_index(input);
   Verdicts verdicts = assess_entries(input, lease_index);
   DesiredLimits limits = reconcile_leases(input, verdicts, lease_index);
-  LimitPlan plan{.vectors = verdicts.vectors, .flood_time = verdicts.flood_time,
-    .unexplained_pps = measure_unexplained_traffic(input, verdicts, limits)};
+  LimitPlan plan{.vectors = verdicts.vectors,
+                 .flood_time = verdicts.flood_time,
+                 .unexplained_pps = measure_unexplained_traffic(input, verdicts, limits)};
   plan.proposals = withhold_limits(input, verdicts, limits);
   plan.limit_states = find_limit_states(input, lease_index, verdicts, limits);
   plan.overload = explain_overload(input, verdicts, limits, plan.proposals);

@@ -28,18 +28,23 @@ RulesByLink collect_rules_in_force(const PlanInput& input) {
 // The samples lack what the rules drop, so the unmatched ones are compared with the link's count.
 bool matches_flood(const std::set<TrafficFilter>& rules, const TrafficFilter& flood,
                    const Assessment* assessment) {
-  const auto has_rule = [&](const auto& predicate) { return std::ranges::any_of(rules, predicate); };
+  const auto has_rule = [&](const auto& predicate) {
+    return std::ranges::any_of(rules, predicate);
+  };
   if (has_rule([&](const auto& rule) { return contains(rule, flood); })) return true;
   if (!has_rule([&](const auto& rule) { return intersects(rule, flood); })) return false;
   if (assessment == nullptr || assessment->evidence->samples.empty()) return true;
   const std::vector<Sample>& samples = assessment->evidence->samples;
   double unmatched_fraction =
-      static_cast<double>(std::ranges::count_if(samples, [&](const Sample& sample) {
-        return !has_rule([&](const auto& rule) { return rule.matches(sample.input); });
-      })) /
+      static_cast<double>(std::ranges::count_if(samples,
+                                                [&](const Sample& sample) {
+                                                  return !has_rule([&](const auto& rule) {
+                                                    return rule.matches(sample.input);
+                                                  });
+                                                })) /
       static_cast<double>(samples.size());
-  if (const LinkTraffic& traffic = assessment->traffic; traffic.offered_pps > traffic.delivered_pps &&
-      traffic.delivered_pps > 0) {
+  if (const LinkTraffic& traffic = assessment->traffic;
+      traffic.offered_pps > traffic.delivered_pps && traffic.delivered_pps > 0) {
     unmatched_fraction *= traffic.delivered_pps / traffic.offered_pps;
   }
   return unmatched_fraction <= kMaxUnmatchedFraction;
@@ -94,7 +99,8 @@ LimitStates find_limit_states(const PlanInput& input, const LeaseIndex& lease_in
   }
   for (const auto& [link, entry] : verdicts.entries) {
     if (entry.verdict != wire::VERDICT_FLOOD || states.contains(link)) continue;
-    if (entry.kind == EntryKind::kBoundary && is_limited_elsewhere(input, lease_index, link, entry)) {
+    if (entry.kind == EntryKind::kBoundary &&
+        is_limited_elsewhere(input, lease_index, link, entry)) {
       states[link] = wire::LIMIT_STATE_LIMITED;
     } else {
       add_flood({link, input.settings.filter}, nullptr);

@@ -21,7 +21,8 @@ std::optional<double> measure_capacity_fraction(const PlanInput& input) {
   std::optional<double> fraction = input.capacity.get_line_fraction(input.delivered);
   for (const TrafficGroup& group : stream.found_groups) {
     // The count is newer than the samples.
-    const double current_pps = vector_pps[group.plain_filter] * input.delivered.pps / std::max(1.0, sampled_pps);
+    const double current_pps =
+        vector_pps[group.plain_filter] * input.delivered.pps / std::max(1.0, sampled_pps);
     fraction = std::max(fraction, input.capacity.get_packet_fraction(group, current_pps));
   }
   return fraction;
@@ -79,9 +80,8 @@ Overload explain_overload(const PlanInput& input, const Verdicts& verdicts,
   for (const LinkTraffic& total : stream.found.totals) sampled_pps += total.delivered_pps;
   loads[wire::OVERLOAD_CAUSE_UNTRACED] += total_load * std::max(0.0, sampled_pps / traced_pps - 1);
   loads[wire::OVERLOAD_CAUSE_NO_FLOOD_VERDICT] = kMinCauseFraction * total_load;
-  return {fraction, std::ranges::max_element(loads, {}, [](const auto& each) {
-                      return each.second;
-                    })->first};
+  return {fraction,
+          std::ranges::max_element(loads, {}, [](const auto& each) { return each.second; })->first};
 }
 
 }  // namespace bifrost

@@ -26,7 +26,7 @@ struct PlanInput {
   std::set<LimitKey> narrowed_rules;  // These replace no host rule.
   VictimCapacity capacity;
   TrafficRate delivered;  // The victim's latest count.
-  VictimLoad load;  // plan_limits() derives it from the rest.
+  VictimLoad load;        // plan_limits() derives it from the rest.
 };
 
 // A member can report thousands of entries, so no step for one entry iterates over all leases.

@@ -25,12 +25,14 @@ wire::LimitRequest build_query_order(const WeightedSamples& samples,
   // The request has one capacity, so the largest vector that needs it determines it.
   std::optional<size_t> largest;
   for (size_t index = 0; index < groups.size(); ++index) {
-    if (!is_separable(groups[index]) && !groups[index].is_outside_flood && (!largest || rates[index].pps > rates[*largest].pps))
+    if (!is_separable(groups[index]) && !groups[index].is_outside_flood &&
+        (!largest || rates[index].pps > rates[*largest].pps))
       largest = index;
   }
   if (largest) {
     const VictimLoad load{.group_rates = {{SampleSource::kVictim, {rates.begin(), rates.end()}}}};
-    figures.capacity_pps = share_capacity(figures, capacity, load, groups, groups[*largest], false).capacity_pps;
+    figures.capacity_pps =
+        share_capacity(figures, capacity, load, groups, groups[*largest], false).capacity_pps;
   }
   wire::LimitRequest request =
       encode_limit_request(samples, groups, bound_syn_class(figures, capacity));

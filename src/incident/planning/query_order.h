@@ -2,9 +2,9 @@
 // it has only the groups that those settings would let a verdict limit.
 #pragma once
 
+#include "evidence/limit_decision.h"
 #include "incident/planning/victim_capacity.h"
 #include "proto/query.pb.h"
-#include "evidence/limit_decision.h"
 
 namespace bifrost {
 

@@ -69,14 +69,20 @@ double bound_received_pps(const PlanInput& input, const LimitKey& key, const Lin
 
 }  // namespace
 
-FloodFigures get_rule_figures(const PlanInput& input, const DirectedLink& link, const TrafficGroup& group, const RuleLayers& layers, const LinkTraffic& traffic) {
+FloodFigures get_rule_figures(const PlanInput& input, const DirectedLink& link,
+                              const TrafficGroup& group, const RuleLayers& layers,
+                              const LinkTraffic& traffic) {
   const Vector vector = group.filter.vector;
-  FloodFigures figures = layers.has_retransmitted_class ? bound_syn_class(input.figures, input.capacity) : input.figures;
+  FloodFigures figures = layers.has_retransmitted_class
+                             ? bound_syn_class(input.figures, input.capacity)
+                             : input.figures;
   const auto rate = input.settings.vector_rates.find(get_rate_vector(input, vector));
   const SampleStream& stream = *input.streams.front();
   if (rate == input.settings.vector_rates.end()) {
-    const TrackedLease* lease = input.leases.find_enforced_lease({link, layers.has_signature ? group.filter : group.plain_filter});
-    return share_capacity(figures, input.capacity, input.load, stream.found_groups, group, lease != nullptr && is_idle(*lease, input.now));
+    const TrackedLease* lease = input.leases.find_enforced_lease(
+        {link, layers.has_signature ? group.filter : group.plain_filter});
+    return share_capacity(figures, input.capacity, input.load, stream.found_groups, group,
+                          lease != nullptr && is_idle(*lease, input.now));
   }
   double delivered_pps = 0;
   for (size_t index = 0; index < std::min(stream.found.totals.size(), stream.found_groups.size());

@@ -9,7 +9,9 @@ namespace bifrost {
 inline constexpr double kMinDownstreamLimitPps = 10;
 
 // A rule gets its fraction of the whole flood's tolerated rate, so a vector's rate is scaled up.
-FloodFigures get_rule_figures(const PlanInput& input, const DirectedLink& link, const TrafficGroup& group, const RuleLayers& layers, const LinkTraffic& traffic);
+FloodFigures get_rule_figures(const PlanInput& input, const DirectedLink& link,
+                              const TrafficGroup& group, const RuleLayers& layers,
+                              const LinkTraffic& traffic);
 
 // The operator's rate reaches the victim only if a rule also passes what other rules have passed.
 void add_traversing_shares(const PlanInput& input, const DirectedLink& link,

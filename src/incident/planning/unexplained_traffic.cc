@@ -38,7 +38,8 @@ double measure_unexplained_traffic(const PlanInput& input, const Verdicts& verdi
       if (entry.key.kind != EntryKind::kIngress) continue;
       const auto judged = verdicts.entries.find(entry.key.link);
       // The entry's verdict may be that of another group.
-      const bool is_decided = (judged->second.verdict != wire::VERDICT_UNDECIDED || judged->second.reason == wire::VERDICT_REASON_WITHIN_BUDGET) &&
+      const bool is_decided = (judged->second.verdict != wire::VERDICT_UNDECIDED ||
+                               judged->second.reason == wire::VERDICT_REASON_WITHIN_BUDGET) &&
                               entry.traffic[index].sample_count >= kMinGroupSampleCount;
       if ((!is_decided || needs_more_handshakes(entry.traffic[index])) &&
           !has_limit(limits, entry.key.link)) {

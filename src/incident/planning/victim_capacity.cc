@@ -2,7 +2,6 @@
 
 #include "common/protocol_limits.h"
 
-
 namespace bifrost {
 namespace {
 
@@ -23,7 +22,9 @@ double sum_packet_load(std::span<const TrafficGroup> groups, std::span<const Tra
   std::map<TrafficFilter, double> excess_pps{{group.plain_filter, 0}};
   for (size_t index = 0; index < groups.size(); ++index) {
     const TrafficGroup& each = groups[index];
-    if (is_selected(each)) excess_pps.try_emplace(each.plain_filter, -each.ceiling_pps.value_or(0)).first->second += rates[index].pps;
+    if (is_selected(each))
+      excess_pps.try_emplace(each.plain_filter, -each.ceiling_pps.value_or(0)).first->second +=
+          rates[index].pps;
   }
   double sum_pps = 0;
   for (const auto& [filter, pps] : excess_pps) sum_pps += std::max(0.0, pps);
@@ -41,7 +42,8 @@ std::optional<double> VictimCapacity::get_line_fraction(TrafficRate rate) const 
   return (rate + background).line_bps / line_rate->bps;
 }
 
-std::optional<double> VictimCapacity::get_packet_fraction(const TrafficGroup& group, double pps) const {
+std::optional<double> VictimCapacity::get_packet_fraction(const TrafficGroup& group,
+                                                          double pps) const {
   if (has_packet_rate(group)) return pps / packet_rate->pps;
   const auto service = services.find(group.plain_filter.vector);
   if (service == services.end() || !service->second.is_saturated) return std::nullopt;
@@ -72,7 +74,8 @@ std::vector<TrafficRate> measure_group_rates(std::span<const TrafficGroup> group
     if (group == groups.end()) continue;
     // What a rule drops is like what it passes.
     TrafficRate& rate = rates[group - groups.begin()];
-    rate += {traffic.dropped_pps, rate.pps > 0 ? traffic.dropped_pps * rate.line_bps / rate.pps : 0};
+    rate +=
+        {traffic.dropped_pps, rate.pps > 0 ? traffic.dropped_pps * rate.line_bps / rate.pps : 0};
   }
   return rates;
 }
@@ -84,13 +87,16 @@ std::optional<double> get_budget_fraction(const VictimCapacity& capacity,
   const Vector vector = group.plain_filter.vector;
   const auto is_any = [](const TrafficGroup&) { return true; };
   const double vector_pps = sum_group_rates(groups, rates, [&](const TrafficGroup& each) {
-    return each.plain_filter == group.plain_filter;
-  }).pps;
-  const std::optional<double> line_fraction = capacity.get_line_fraction(sum_group_rates(groups, rates, is_any));
+                              return each.plain_filter == group.plain_filter;
+                            }).pps;
+  const std::optional<double> line_fraction =
+      capacity.get_line_fraction(sum_group_rates(groups, rates, is_any));
   std::optional<double> packet_fraction;
   if (capacity.has_packet_rate(group)) {
-    packet_fraction = capacity.get_packet_fraction(group, sum_packet_load(groups, rates, group, is_any));
-  } else if (const auto service = capacity.services.find(vector); service != capacity.services.end()) {
+    packet_fraction =
+        capacity.get_packet_fraction(group, sum_packet_load(groups, rates, group, is_any));
+  } else if (const auto service = capacity.services.find(vector);
+             service != capacity.services.end()) {
     packet_fraction = vector_pps / service->second.estimate_capacity_pps();
   }
   const std::optional<double> fraction = std::max(line_fraction, packet_fraction);

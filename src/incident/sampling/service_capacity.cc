@@ -41,7 +41,8 @@ void update_service_capacities(const WeightedSamples& samples, const VictimProfi
   if (samples.samples.empty() || samples.duration == 0s || !profile.normal.ceilings_pps) return;
   for (const Vector vector : {wire::VECTOR_UDP, wire::VECTOR_ICMP}) {
     const double answer_pps = profile.answers.pps[vector];
-    const double min_served_pps = kMinServedCeilingFraction * (*profile.normal.ceilings_pps)[vector];
+    const double min_served_pps =
+        kMinServedCeilingFraction * (*profile.normal.ceilings_pps)[vector];
     if (answer_pps <= min_served_pps) continue;
     const RequestRates requests = measure_requests(samples, vector);
     const bool is_one_per_request = answer_pps <= kAnsweredRateMargin * requests.answered_pps;

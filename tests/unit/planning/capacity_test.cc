@@ -93,10 +93,10 @@ TEST_F(CapacityTest, OverloadHasTheCauseOfItsLargestPart) {
 ServiceCapacities measure_service(int answered_percentage, double answer_pps) {
   WeightedSamples samples{.duration = 3s};
   for (int index = 0; index < 3000; ++index) {
-    samples.add_sample({.input = UdpPacket{}.build_input(), .time = TimePoint(1ms * index)},
-                       {.weight = 4,
-                        .flow = index % 100 < answered_percentage ? FlowLabel::kAnswered
-                                                                  : FlowLabel::kUnknown});
+    samples.add_sample(
+        {.input = UdpPacket{}.build_input(), .time = TimePoint(1ms * index)},
+        {.weight = 4,
+         .flow = index % 100 < answered_percentage ? FlowLabel::kAnswered : FlowLabel::kUnknown});
   }
   VictimProfile profile;
   profile.normal.ceilings_pps.emplace().fill(1000);

@@ -7,7 +7,12 @@
 namespace bifrost {
 
 DigestInput UdpPacket::build_input() const {
-  return build_digest_input({.source = parse_prefix("192.0.2.1")->address, .destination = parse_prefix("198.18.0.1")->address, .protocol = kProtocolUdp, .source_port = source_port, .destination_port = destination_port, .payload_size = payload_size});
+  return build_digest_input({.source = parse_prefix("192.0.2.1")->address,
+                             .destination = parse_prefix("198.18.0.1")->address,
+                             .protocol = kProtocolUdp,
+                             .source_port = source_port,
+                             .destination_port = destination_port,
+                             .payload_size = payload_size});
 }
 
 PlanningTest::PlanningTest() {
@@ -47,8 +52,9 @@ void PlanningTest::add_traffic(const DirectedLink& link, size_t group_index, dou
   }
   entry->traffic[group_index] = {
       .sample_count = kSampleCount, .delivered_pps = pps, .vector_sample_count = kSampleCount};
-  entry->groups[group_index] = {.samples = {std::vector<Sample>(kSampleCount, {.input = packet.build_input(), .time = now_})},
-                                .is_confirmed = true};
+  entry->groups[group_index] = {
+      .samples = {std::vector<Sample>(kSampleCount, {.input = packet.build_input(), .time = now_})},
+      .is_confirmed = true};
   stream_.found.totals.resize(group_count);
   stream_.found.totals[group_index].delivered_pps += pps;
   figures_.flood_pps = figures_.victim_pps += pps;

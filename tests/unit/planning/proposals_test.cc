@@ -64,9 +64,8 @@ TEST_F(GateTest, QueryOrderLacksTheSamplesOfAGroupWithinItsBudget) {
     WeightedSamples samples{.duration = 1s};
     for (int index = 0; index < 100; ++index)
       samples.add_sample({.input = UdpPacket{}.build_input(), .time = now_}, {.weight = pps / 100});
-    const wire::LimitRequest request =
-        build_query_order(samples, stream_.groups, measure_group_rates(stream_.groups, samples, {}),
-                          {}, {}, policy);
+    const wire::LimitRequest request = build_query_order(
+        samples, stream_.groups, measure_group_rates(stream_.groups, samples, {}), {}, {}, policy);
     return decode_index_set(request.groups(0).samples(), 100)->size();
   };
   EXPECT_EQ(count_ordered_samples(500, wire::VERDICT_POLICY_GATED), 0);
