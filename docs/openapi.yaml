@@ -403,7 +403,7 @@ components:
       description: The incident. Status 201 means that the alert opened it.
       content: {application/json: {schema: {$ref: "#/components/schemas/Incident"}}}
     Decision:
-      description: The decision is stored.
+      description: A majority of the managers and enforcers has stored the decision.
       content:
         application/json:
           schema:
@@ -411,7 +411,7 @@ components:
             required: [leases, copy_count, applied]
             properties:
               leases: {$ref: "#/components/schemas/Leases"}
-              copy_count: {type: integer, description: Replicas that hold the decision durably.}
+              copy_count: {type: integer, description: Managers that have stored its audit record.}
               stored_by_enforcer: {type: boolean, description: The enforcers hold a further copy.}
               applied: {type: boolean, description: False until the data plane has confirmed it.}
     Error:
@@ -428,7 +428,8 @@ components:
                 properties:
                   code:
                     enum: [invalid_request, unauthorized, forbidden, not_found, method_not_allowed,
-                           request_timeout, conflict, too_large, storage_error, busy, unavailable]
+                           request_timeout, conflict, too_large, storage_error, busy, unavailable,
+                           unconfirmed]
                   message: {type: string}
 
   schemas:
@@ -796,7 +797,8 @@ components:
         member_name: {type: string}
         version: {type: string}
         unix_s: {type: number}
-        ready: {type: boolean, description: No errors; every node below is connected and history is current.}
+        ready: {type: boolean, description: "No errors, every node below is connected, history is current and has_quorum holds."}
+        has_quorum: {type: boolean, description: A majority of the managers and enforcers can confirm a change.}
         errors: {type: array, items: {type: string}, description: Why this replica accepts no change.}
         history: {$ref: "#/components/schemas/History"}
         roster_version: {type: integer}

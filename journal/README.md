@@ -87,6 +87,7 @@ Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attem
 ## Stored state and trust
 
 - [replication](replication.md): Replicas without a leader. *Partly superseded.*
+- [registers](registers.md): Versioned registers with majority confirmation.
 - [decision-quorum](decision-quorum.md): Revocations and closes under lost and full disks.
 - [event-log-growth](event-log-growth.md): The cost of a long event log.
 - [roster-and-pki](roster-and-pki.md): The roster and certificates.

@@ -7,7 +7,7 @@ backup that preceded the upgrade, while the other manager was down. A revoked ru
 
 **Fix.** The enforcer's file has the time of its write, and restoring it sets its inode's change time. A file without an
 inode counts as a copy if that time is over 2 s later. A database has no such time, so only
-[the requester](bug-snapshots-undo-revocation.md) can expose a restored one.
+[the requester](decision-quorum.md) can expose a restored one.
 
 **Cost.** After a `chown` or a very slow write, an original counts as a copy until the enforcer has caught up.
 

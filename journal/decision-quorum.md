@@ -52,3 +52,32 @@ Real processes in the lab, two members, six trials each, at a load average near 
 
 Drivers report their scheduling delay. A standby compares it with its own, because an absolute threshold would
 move incidents back and forth on an overloaded machine.
+
+## Two snapshots cannot be detected
+
+The requester is a third witness: its orders name the latest revocation that it was told of, and an enforcer that lacks it holds
+that requester's new leases. A requester that lies delays only its own limits. Without that witness no fix exists.
+
+Let the enforcer E and manager A be restored from snapshots taken before a revocation, while manager B, which has it, is down, and
+let the requester not report it. Compare a history without the revocation, in which E and A lost power at the time of the snapshots
+and B is down. Every disk that runs and every message is the same in both, so E and A act the same. In the second history they must grant the
+lease, or one reboot of a router during one manager's outage would stop all limits. So they grant it in the first. Majority
+confirmation does not help, because two of three disks are old. The revocation returns with B
+(`SnapshotTest.RevocationThatTheRequesterLacksReturnsWithTheThirdNode`), and until then neither node confirms a change.
+
+## Restores and saved rulesets
+
+A requester's report of a revocation that every node lacked made the lease manual, but an approval in the restored backup
+satisfied that. The approval must now be later than the reported revocation.
+
+A saved nftables rule has a relative timeout, so a router that loaded one 127 s after a lift revived its lease. Storing the closes of incidents
+that had a lease missed lifts, and closes after a restart. An enforcer now stores the last 4,096 lease ends, 1 s after each, and adopts no rule of those leases at a start. Storing the live leases
+instead would remove a rule after any crash between its grant and the write. The reverse error needs a lease that ended, returned,
+and lost that write; its rule then returns with the next order.
+
+## Delayed revocations
+
+`lease revoke --all` timed out at a paused replica, was repeated at the other, and on resumption revoked a later incident's lease.
+The first fix compared the socket's age with the later decisions that the replica could learn within 3 s. It needed a second
+fix for approvals at the same replica, and failed at an isolated one, which dated the revocation by its processing. A
+[version](registers.md) that the request carries removed all three cases.

@@ -101,6 +101,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has not caught up with another replica"}
+      - alert: BifrostQuorumUnavailable
+        expr: bifrost_quorum_available == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot confirm changes"}
       - alert: BifrostStorageFailing
         expr: >
           increase(bifrost_store_write_errors_total[10m]) > 0
