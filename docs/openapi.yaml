@@ -435,7 +435,7 @@ components:
   schemas:
     Vector: {enum: [tcp_syn, tcp_syn_ack, tcp_ack, tcp_rst, udp, dns_response, fragment, icmp, any]}
     Direction: {enum: [in, out], description: Relative to the member that owns the link end.}
-    LinkKind: {enum: [member, customer, external]}
+    LinkKind: {enum: [member, customer, external, ixp, scrubber]}
     Uint16: {type: integer, minimum: 0, maximum: 65535}
     LastSeen:
       type: [number, "null"]

@@ -19,6 +19,8 @@ Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attem
 - [evidence-test](evidence-test.md): The bound on false matches.
 - [attribution-failures](attribution-failures.md): Wrong shares, transit links and hidden entries.
 - [path-reconstruction](path-reconstruction.md): Paths with unobserved links. *Partly superseded.*
+- [link-kinds](link-kinds.md): IXP ports and scrubbers.
+- [routing-loops](routing-loops.md): Loops, the order of two entries, and stalled mirrors.
 - [outbound-rates](outbound-rates.md): The own rate of an outbound link. *Partly superseded.*
 - [hidden-entries](hidden-entries.md): Entries behind a limit. *Partly superseded.*
 - [flood-test](flood-test.md): Onsets and baselines. *Superseded.*
