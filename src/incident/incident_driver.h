@@ -44,6 +44,10 @@ class IncidentDriver {
   // Continues from the previous driver's last report. Call before the driver starts.
   void inherit_findings(const wire::IncidentFindings& findings,
                         std::vector<UnreachedMember> unreached, TimePoint report_time);
+  void inherit_nonces(const MemberNonces& nonces, TimePoint arrival_time) {
+    lease_controller_.inherit_nonces(nonces, arrival_time);
+  }
+  MemberNonces list_nonces() const { return lease_controller_.list_nonces(); }
   void inherit_profile(NormalTraffic normal) { profile_.normal = std::move(normal); }
   // The destination must stay the same. The id changes after a merge.
   void update_settings(IncidentSettings settings);

@@ -28,6 +28,7 @@ wire::DriverReport build_driver_report(const IncidentDriver& driver, bool was_im
   for (const UnreachedMember& member : driver.get_unreached()) {
     *report.add_unreached() = encode_unreached(member);
   }
+  *report.mutable_nonces() = driver.list_nonces();
   report.set_is_impaired(driver.is_impaired().value_or(was_impaired));
   report.set_has_completed_round(driver.is_impaired().has_value());
   return report;

@@ -82,10 +82,10 @@ void record_own_count(const DirectedLink& link, TrackedLease& lease) {
 
 }  // namespace
 
-void LeaseController::MemberState::store_nonce(const std::string& value, TimePoint now) {
+void LeaseController::MemberState::store_nonce(const std::string& value, TimePoint arrival_time) {
   if (!is_valid_nonce(value)) return;
   nonce = value;
-  nonce_arrival_time = now;
+  nonce_arrival_time = arrival_time;
 }
 
 void LeaseController::apply_settings(const IncidentSettings& settings) {
@@ -296,6 +296,25 @@ void LeaseController::inherit_lease(const wire::IncidentFindings::Lease& lease,
     if (leases_.contains(*key) && report_time > loop_.now() - kEvidenceWindow) {
       leases_.at(*key).flood_time = report_time - 1ms * lease.flood_age_ms();
     }
+  }
+}
+
+MemberNonces LeaseController::list_nonces() const {
+  MemberNonces nonces;
+  for (const auto& [asn, member] : members_) {
+    if (member.nonce.empty() || lease_set_.find_member_leases(asn).empty()) continue;
+    wire::MemberNonce& message = *nonces.Add();
+    message.set_asn(asn.value);
+    message.set_nonce(member.nonce);
+    message.set_age_ms(to_milliseconds(loop_.now() - member.nonce_arrival_time));
+  }
+  return nonces;
+}
+
+void LeaseController::inherit_nonces(const MemberNonces& nonces, TimePoint arrival_time) {
+  for (const wire::MemberNonce& message : nonces) {
+    members_[Asn{message.asn()}].store_nonce(message.nonce(),
+                                             arrival_time - 1ms * message.age_ms());
   }
 }
 

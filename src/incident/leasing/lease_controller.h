@@ -16,6 +16,8 @@
 
 namespace bifrost {
 
+using MemberNonces = google::protobuf::RepeatedPtrField<wire::MemberNonce>;
+
 class LeaseController {
  public:
   // `on_change` runs after the answer to an order, or its failure.
@@ -47,6 +49,9 @@ class LeaseController {
   void inherit_lease(const wire::IncidentFindings::Lease& lease, TimePoint report_time);
 
   // Also forgets, without a withdrawal, the leases that now belong to another target.
+  MemberNonces list_nonces() const;  // Of the members with leases.
+  // `arrival_time` is no earlier than the call of list_nonces().
+  void inherit_nonces(const MemberNonces& nonces, TimePoint arrival_time);
   void expire_leases();
   // Orders, renews and withdraws what is due.
   void send_orders(const DesiredLimits& desired, bool may_create);
@@ -61,8 +66,6 @@ class LeaseController {
     std::string nonce;
     std::optional<TimePoint> nonce_time;  // No later than the nonce's issue.
     TimePoint nonce_arrival_time;
-
-    void store_nonce(const std::string& value, TimePoint now);
     std::optional<TimePoint> last_answer_time;
     std::optional<TimePoint> rule_support_time;  // Of the latest report that had it.
     TimePoint next_order_time = TimePoint::min();
@@ -70,6 +73,8 @@ class LeaseController {
     bool has_order_in_flight = false;
     bool has_refused_query = false;  // Since its latest report or order.
     uint64_t revocation_id = 0;      // See wire::Order.
+
+    void store_nonce(const std::string& value, TimePoint arrival_time);
   };
 
   // One order: all of its leases have the same member and incident.
