@@ -344,16 +344,16 @@ class HeaderSearch {
   const double max_normal_count_;
 };
 
-// Adds the length that the `matched` SYNs have without their only option, unless that adds matches
-// in `normal`.
+// Adds the length that the `matched` SYNs have before a router inserts an MSS option, unless that
+// adds matches in `normal`. A sample has the size of its options, but not their kinds.
 void allow_for_inserted_mss(TrafficFilter& signature, const PacketPointers& matched,
                             const PacketPointers& normal) {
-  const auto has_one_option = [](const ObservedPacket* packet) {
-    return is_syn(packet->input) && packet->input.get_tcp_header_size() == kShortSynLengths.max;
+  const auto has_options = [](const ObservedPacket* packet) {
+    return is_syn(packet->input) && packet->input.get_tcp_header_size() >= kShortSynLengths.max;
   };
   const uint16_t length = signature.upper_layer_length.value_or(0);
   if (length < kShortSynLengths.max ||
-      2 * std::ranges::count_if(matched, has_one_option) <= std::ssize(matched))
+      2 * std::ranges::count_if(matched, has_options) <= std::ssize(matched))
     return;
   TrafficFilter widened = signature;
   widened.upper_layer_length.reset();

@@ -208,7 +208,7 @@ TEST_F(LabelsTest, LengthOfASynWithDataAllowsForAnInsertedMssOption) {
   EXPECT_TRUE(group.filter.matches(build_digest_input(spec)));
 }
 
-TEST_F(LabelsTest, KnownIssueLengthOfASynWithOtherOptionsIncludesAnInsertedMssOption) {
+TEST_F(LabelsTest, LengthOfASynWithOtherOptionsAllowsForAnInsertedMssOption) {
   // A digest input has the TCP data offset, but not the options.
   const auto set_header_size = [](DigestInput& input, uint8_t size) {
     input.bytes[DigestInput::kLengthOffset + 1] = size;
@@ -219,10 +219,10 @@ TEST_F(LabelsTest, KnownIssueLengthOfASynWithOtherOptionsIncludesAnInsertedMssOp
   DigestInput input = samples_.back().input;
   add_clients(wire::VECTOR_TCP_SYN, 100);
   const TrafficFilter signature = get_groups().front().filter;
-  ASSERT_EQ(signature.upper_layer_length, 36);
+  ASSERT_EQ(signature.pattern.upper_layer_lengths, (FieldRange{32, 36}));
   ASSERT_TRUE(signature.matches(input));
   set_header_size(input, 32);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(signature.matches(input)), "signature.matches");
+  EXPECT_TRUE(signature.matches(input));
 }
 
 TEST_F(LabelsTest, ProvisionalPacketsDoNotHideAFloodThatHasRisen) {
