@@ -129,9 +129,14 @@ void LeaseAudit::store_record(Version version, const wire::LeaseStatus& status, 
   if (is_live(status.state())) live_lease_ids_.insert(status.lease_id());
   revoked_lease_ids_.erase(status.lease_id());
   if (status.state() == wire::LEASE_STATE_REVOKED) revoked_lease_ids_.insert(status.lease_id());
+  counted_ends_.erase({status.incident_id(), status.lease_id()});
+  if (!is_live(status.state()) && status.dropped_packet_count() > 0) {
+    counted_ends_.emplace(status.incident_id(), status.lease_id());
+  }
   record_order_.emplace(version, status.lease_id());
   if (records_.size() > kMaxRecordCount) {
-    records_.erase(record_order_.begin()->second);
+    const auto oldest = records_.extract(record_order_.begin()->second);
+    counted_ends_.erase({oldest.mapped().status.incident_id(), oldest.key()});
     live_lease_ids_.erase(record_order_.begin()->second);
     revoked_lease_ids_.erase(record_order_.begin()->second);
     record_order_.erase(record_order_.begin());
@@ -179,6 +184,17 @@ std::vector<wire::LeaseStatus> LeaseAudit::list_revoked_leases(
     if (status.requester_asn() == requester.value && status.incident_id() == incident_id) {
       leases.push_back(status);
     }
+  }
+  return leases;
+}
+
+std::vector<wire::LeaseStatus> LeaseAudit::list_counted_ends(Asn requester,
+                                                             const std::string& incident_id) const {
+  std::vector<wire::LeaseStatus> leases;
+  for (auto end = counted_ends_.lower_bound({incident_id, ""});
+       end != counted_ends_.end() && end->first == incident_id; ++end) {
+    const wire::LeaseStatus* status = find_status(end->second);
+    if (status != nullptr && status->requester_asn() == requester.value) leases.push_back(*status);
   }
   return leases;
 }

@@ -38,6 +38,9 @@ class LeaseAudit {
   std::vector<wire::LeaseStatus> list_recently_ended_leases(wire::LeaseState state) const;
   std::vector<wire::LeaseStatus> list_revoked_leases(Asn requester,
                                                      const std::string& incident_id) const;
+  // Returns the incident's ended leases whose rules dropped packets.
+  std::vector<wire::LeaseStatus> list_counted_ends(Asn requester,
+                                                   const std::string& incident_id) const;
   // Newest first.
   std::vector<wire::LeaseStatus> list_ended_leases(size_t max_count) const;
 
@@ -58,6 +61,7 @@ class LeaseAudit {
   std::set<std::pair<Version, std::string>> record_order_;
   std::set<std::string> live_lease_ids_;
   std::set<std::string> revoked_lease_ids_;
+  std::set<std::pair<std::string, std::string>> counted_ends_;  // Incident and lease identifiers.
   std::map<Asn, TokenBucket> refusal_budgets_;
   std::map<Asn, TokenBucket> rate_change_budgets_;
   std::map<Asn, TimePoint> quota_refill_times_;  // When each grant quota is full again.

@@ -516,6 +516,14 @@ void OrderService::close_incident(const IncomingRequest& request, const ReplyFun
   enforcers_->confirm_decisions([=, this, origin = request.origin](bool is_confirmed) {
     if (!is_confirmed) return reply(make_busy_answer());
     decisions_->inspect_leases(leases, [=, this](DecisionOutcome outcome) {
+      // The requester may lack the last drops of the leases that ended earlier.
+      for (wire::LeaseStatus& status : audit_->list_counted_ends(origin, incident_id)) {
+        if (std::cmp_less(outcome.leases.size(), kMaxOrderEntryCount) &&
+            std::ranges::count(outcome.leases, status.lease_id(), &wire::LeaseStatus::lease_id) ==
+                0) {
+          outcome.leases.push_back(std::move(status));
+        }
+      }
       for (wire::LeaseStatus& status : outcome.leases) add_final_drop_count(status);
       reply(outcome.is_applied ? build_answer(origin, std::move(outcome.leases))
                                : make_busy_answer());

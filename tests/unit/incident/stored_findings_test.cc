@@ -115,6 +115,20 @@ TEST_F(StoredFindingsTest, CloseAfterWithdrawalAndRestartListsEndedLimit) {
   }
 }
 
+TEST_F(StoredFindingsTest, CloseFetchesTheLastDropsOfARuleThatNeverReturned) {
+  run_for(6s);
+  kill_managers('c');
+  run_for(30s);
+  flood_->pps = 0;
+  run_for(120s);
+  start_managers('c');
+  run_for(20s);
+  ASSERT_EQ(get_limited_links(), Names{});
+  ASSERT_TRUE(close_incident());
+  run_for(5s);
+  EXPECT_NEAR(get_drop_count(), flood_->dropped_count, kFloodPps / 10);
+}
+
 TEST_F(StoredFindingsTest, DropCountCoversEveryInstallationOnce) {
   run_for(30s);
   override_link("c-edge", LinkOverride::MODE_LIFTED);
