@@ -3,7 +3,7 @@ import {callApi} from './api.js';
 import {renderAction, renderBadge, renderNote, renderReportButton} from './components.js';
 import {openDialog} from './dialog.js';
 import {h} from './dom.js';
-import {formatConstant, formatCount, formatEvidence, formatRate} from './format.js';
+import {formatBitRate, formatConstant, formatCount, formatEvidence, formatRate} from './format.js';
 
 const DEFAULT_LIFETIME_S = 60;
 const APPROVAL_TIMEOUT_MS = 5000;
@@ -42,6 +42,7 @@ export function renderLeaseRate(lease) {
   const classes = lease.classes || {verified_pps: 0, retransmitted_pps: 0};
   return [
     formatRate(lease.rate_pps),
+    lease.rate_bps !== undefined && renderNote(`at most ${formatBitRate(lease.rate_bps)}`),
     classes.verified_pps > 0 && renderNote(`+ ${formatRate(classes.verified_pps)} verified`),
     classes.retransmitted_pps > 0 &&
       renderNote(`+ ${formatRate(classes.retransmitted_pps)} retransmitted`),

@@ -185,3 +185,21 @@ def test_lease_is_pending_while_its_interface_is_a_bridge_port(namespace, start_
     wait_until(lambda: "edge is a bridge port" in str(list_leases(manager, state="pending")))
     namespace.run("ip link set dev edge nomaster")
     wait_for_leases(manager, state="active")
+
+
+def test_dry_run_counts_in_the_kernel_and_drops_nothing(namespace, start_lab):
+    scenario = make_chain(flows=[make_flood()], alerts=[make_alert(tolerated_pps=20)])
+    scenario["networks"][1]["policy"] = {"mode": "dry_run"}
+    lab = start_lab(scenario)
+    replace_data_plane(lab.get_enforcer(INGRESS_ASN), SETTINGS)
+    wait_until(lambda: list_objects(namespace, "counter"))
+    (lease,) = wait_for_leases(lab.get_manager(INGRESS_ASN), would_drop_packet_count=0)
+    frame = build_routable_frame("192.0.2.1", "198.18.0.1", 6, build_tcp_header(SYN))
+    assert is_limited(namespace, "edge-peer", frame)
+    assert '"drop"' not in namespace.run("nft -j list table inet bifrost")
+
+    def read_victims_count():
+        incident = lab.get_manager(VICTIM_ASN).get(f"/v1/incidents/{lease['incident_id']}")
+        return sum(limit.get("would_drop_packet_count", 0) for limit in incident["limits"])
+
+    wait_until(lambda: read_victims_count() == count_drops(namespace))

@@ -160,3 +160,38 @@ def test_report_and_audit_cover_every_target_of_an_incident(start_lab):
     for destination in targets:
         wait_until(lambda: list_destinations(leases[destination]) == [targets] * 2)
     assert list_destinations(leases["198.18.1.1/32"]) == [["198.18.1.1/32"]] * 2
+
+
+def test_bit_rate_pin_after_a_lift_keeps_one_drop_total(start_lab):
+    lab = start_lab(make_policy_scenario({"min_rate_pps": 1}))
+    victim, ingress = lab.get_manager(VICTIM_ASN), lab.get_manager(INGRESS_ASN)
+    path = f"/v1/incidents/{wait_for_limit_states(lab, {'b-edge': 'active'})['id']}"
+
+    def read_drop_count():
+        return sum(lease.get("dropped_packet_count", 0) for lease in list_leases(ingress))
+
+    def set_override(**fields):
+        body = {"asn": INGRESS_ASN, "link": "b-edge", **fields}
+        return victim.request("POST", f"{path}/overrides", body).status
+
+    earlier_count = wait_until(read_drop_count)
+    assert set_override(mode="lifted") == 200
+    lab.wait_for_event("rule", action="remove", link="b-edge")
+    assert set_override(mode="pinned", rate_bps=0) == 400
+    assert set_override(mode="pinned", rate_bps=100_000) == 200
+    lab.wait_for_event("rule", action="install", link="b-edge", rate_bps=100_000)
+    (lease,) = wait_for_leases(ingress, state="active", rate_bps=100_000)
+    assert lease["dropped_packet_count"] >= earlier_count
+
+    lab.get_enforcer(INGRESS_ASN).kill()
+    lab.get_enforcer(INGRESS_ASN).restart()
+    wait_until(lambda: read_drop_count() > lease["dropped_packet_count"])
+    wait_for_leases(ingress, state="active", rate_bps=100_000)
+    assert victim.request("DELETE", path).status == 200
+    wait_until(
+        lambda: (
+            victim.get(path)["limits"][0]["dropped_packet_count"]
+            == ingress.get(f"/v1/leases/{lease['id']}/report?format=json")["dropped_packet_count"]
+        ),
+        description="equal drop totals",
+    )
