@@ -433,6 +433,12 @@ components:
                   message: {type: string}
 
   schemas:
+    BitRate:
+      type: [number, "null"]
+      description: >-
+        Bits of IP packets per second, or null if a probe does not report them. In an incident
+        whose vector was inferred it includes the other vectors, which share the victim's link.
+
     Vector: {enum: [tcp_syn, tcp_syn_ack, tcp_ack, tcp_rst, udp, dns_response, fragment, icmp, any]}
     Direction: {enum: [in, out], description: Relative to the member that owns the link end.}
     LinkKind: {enum: [member, customer, external, ixp, scrubber]}
@@ -493,6 +499,8 @@ components:
         flooded: {type: boolean, description: "An entry had a flood in the last 10 s, limited or not."}
         offered_pps: {type: number, description: Before the limits.}
         delivered_pps: {type: number, description: At the victim.}
+        offered_bps: {$ref: "#/components/schemas/BitRate"}
+        delivered_bps: {$ref: "#/components/schemas/BitRate"}
         offered_unknown: {type: boolean, description: "A probe is silent, so offered_pps is too low."}
         delivered_unknown: {type: boolean, description: No probe measures delivered_pps.}
         tolerated_pps: {type: number}
@@ -511,6 +519,7 @@ components:
         limits: {$ref: "#/components/schemas/Leases"}
         overrides: {type: array, items: {$ref: "#/components/schemas/Override"}}
         capacity_pps: {type: [number, "null"]}
+        capacity_bps: {type: [number, "null"]}
         never_limit_sources: {type: array, items: {type: string}}
         sample_headers: {$ref: "#/components/schemas/SampleHeaders"}
         unreached: {$ref: "#/components/schemas/Unreached"}
@@ -550,6 +559,7 @@ components:
           match_count: {type: integer}
           false_match_bound: {type: number}
           offered_pps: {type: number}
+          offered_bps: {$ref: "#/components/schemas/BitRate"}
           offered_unknown: {type: boolean, description: "The link's probe does not answer."}
           verdict: {enum: [flood, legitimate, undecided]}
           reason:
@@ -773,6 +783,8 @@ components:
         warnings: {type: array, items: {type: string}, description: Causes of recent gaps.}
         inbound_pps: {type: number}
         outbound_pps: {type: number}
+        inbound_bps: {$ref: "#/components/schemas/BitRate"}
+        outbound_bps: {$ref: "#/components/schemas/BitRate"}
 
     PeerManager:
       type: object
@@ -813,6 +825,7 @@ components:
             properties:
               prefix: {type: string}
               capacity_pps: {type: [number, "null"]}
+              capacity_bps: {type: [number, "null"]}
               never_limit_sources: {type: array, items: {type: string}}
         token:
           type: object
@@ -854,6 +867,7 @@ components:
         destination_port: {$ref: "#/components/schemas/Uint16"}
         upper_layer_length: {$ref: "#/components/schemas/Uint16"}
         observed_pps: {type: number}
+        observed_bps: {type: number}
         tolerated_pps: {type: number}
         baseline_pps: {type: number}
         peak_pps: {type: number}

@@ -15,6 +15,11 @@ export function formatBitRate(bps) {
   return `${(bps / 1000 ** exponent).toFixed(exponent > 0 ? 1 : 0)} ${unit}bit/s`;
 }
 
+/** @param {DestinationSettings} subject */
+export function formatCapacity({capacity_pps: pps, capacity_bps: bps}) {
+  return [pps && formatRate(pps), bps && formatBitRate(bps)].filter(Boolean).join(', ');
+}
+
 /** @param {Entry | IncidentSummary} subject */
 export function formatOfferedRate(subject) {
   return subject.offered_unknown ? 'unknown' : formatRate(subject.offered_pps);

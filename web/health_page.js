@@ -3,7 +3,9 @@ import {
   renderBadge, renderCard, renderFraction, renderNote, renderPageHeader, renderTable, renderTile,
 } from './components.js';
 import {h} from './dom.js';
-import {formatCount, formatRate, formatTime, MemberDirectory} from './format.js';
+import {
+  formatBitRate, formatCapacity, formatCount, formatRate, formatTime, MemberDirectory,
+} from './format.js';
 
 // Two clocks that are each within the allowed 2 s differ by at most this much.
 const MAX_CLOCK_OFFSET_MS = 4000;
@@ -81,6 +83,16 @@ function renderHealthTile(title, nodes) {
     `${healthyCount} of ${nodes.length}`, 'healthy');
 }
 
+/**
+ * @param {Probe} probe
+ * @param {'inbound' | 'outbound'} direction
+ */
+function renderLinkRate(probe, direction) {
+  if (!probe.connected) return formatRate(null);
+  const bps = probe[`${direction}_bps`];
+  return [formatRate(probe[`${direction}_pps`]), bps !== null && renderNote(formatBitRate(bps))];
+}
+
 /** @param {Status} status */
 function renderProbes(status) {
   return renderTable(sortUnhealthyFirst(status.probes), (probe) => probe.link, {
@@ -92,8 +104,8 @@ function renderProbes(status) {
     'Clock skew': renderClockOffset,
     'Sealed': ({sealed_through_unix_s: time}) =>
       (time > 0 ? `${Math.max(0, status.unix_s - time).toFixed(1)} s ago` : '–'),
-    'In': (probe) => formatRate(probe.connected ? probe.inbound_pps : null),
-    'Out': (probe) => formatRate(probe.connected ? probe.outbound_pps : null),
+    'In': (probe) => renderLinkRate(probe, 'inbound'),
+    'Out': (probe) => renderLinkRate(probe, 'outbound'),
   }, 'No probes are configured.');
 }
 
@@ -137,7 +149,7 @@ export function renderHealthPage({status}) {
     renderCard('Other managers', renderManagers(status)),
     renderCard('Prefix settings', renderTable(status.prefix_settings, ({prefix}) => prefix, {
       'Prefix': ({prefix}) => h('b', {}, prefix),
-      'Capacity': (settings) => formatRate(settings.capacity_pps),
+      'Capacity': (settings) => formatCapacity(settings) || '–',
       'Never limited': (settings) => settings.never_limit_sources.join(', ') || '–',
     }, "The manager's configuration has no [[prefixes]].")),
   ];

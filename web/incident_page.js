@@ -7,8 +7,8 @@ import {
 import {openDialog} from './dialog.js';
 import {h} from './dom.js';
 import {
-  formatConstant, formatCount, formatDeliveredRate, formatOfferedRate, formatPercentage,
-  formatRate, formatTime, MemberDirectory,
+  formatBitRate, formatCapacity, formatConstant, formatCount, formatDeliveredRate,
+  formatOfferedRate, formatPercentage, formatRate, formatTime, MemberDirectory,
 } from './format.js';
 import {renderEntriesCard, renderLimitsCard} from './incident_tables.js';
 import {isInForce} from './lease_controls.js';
@@ -67,7 +67,7 @@ function renderHeader(context, incident) {
         `by ${incident.opened_by}`,
       incident.closed_unix_s !== null &&
         `, closed ${formatTime(incident.closed_unix_s)} by ${incident.closed_by}`,
-      incident.capacity_pps !== null && `. Capacity: ${formatRate(incident.capacity_pps)}`,
+      formatCapacity(incident) !== '' && `. Capacity: ${formatCapacity(incident)}`,
       incident.never_limit_sources.length > 0 &&
         `. Never limited: ${incident.never_limit_sources.join(', ')}`,
     ],
@@ -124,6 +124,12 @@ function renderHarmWarning(limits) {
     'Raise the tolerated rate, or lift the limit.');
 }
 
+/** @param {Incident} incident */
+function describeBitRates({delivered_bps: delivered, offered_bps: offered}) {
+  if (!delivered) return '';
+  return `; ${formatBitRate(delivered)}${offered ? ` of ${formatBitRate(offered)}` : ''}`;
+}
+
 /**
  * @param {Incident} incident
  * @param {Source[]} sources
@@ -145,7 +151,8 @@ function renderOpenTiles(incident, sources) {
       `${formatCount(unlimitedCount, 'entry', 'entries')} without` +
       (incident.undecided.length > 0 ? `, ${incident.undecided.length} undecided` : '')),
     renderTile('Reaches the victim', 'neutral', formatDeliveredRate(incident),
-      `of ${formatOfferedRate(incident)}; ${formatRate(incident.tolerated_pps)} tolerated`),
+      `of ${formatOfferedRate(incident)}; ${formatRate(incident.tolerated_pps)} tolerated` +
+      describeBitRates(incident)),
     renderClientsTile(incident),
     renderTile('Unknown', unknownCount > 0 ? 'warning' : 'neutral',
       formatCount(unknownCount, 'member'),

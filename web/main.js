@@ -1,7 +1,7 @@
 // Sign-in, navigation and polling.
 import {callApi, clearToken, hasToken, RefusalError, storeToken} from './api.js';
 import {loadAuditPage, synchronizeAuditFilter} from './audit_page.js';
-import {renderBadge, renderNote} from './components.js';
+import {renderBadge, renderNote, renderPageHeader} from './components.js';
 import {h, patchChildren} from './dom.js';
 import {formatConstant, formatError, formatTime} from './format.js';
 import {countUnhealthyNodes, renderHealthPage} from './health_page.js';
@@ -26,13 +26,23 @@ function parseLocation() {
   return {section: section || 'incidents', argument: argument || ''};
 }
 
+/** @param {string} reason */
+function renderNotFoundPage(reason) {
+  return renderPageHeader('Not found', reason, h('a', {href: '#/incidents'}, 'List the incidents'));
+}
+
 /** @param {PageContext} context */
 async function loadPage(context) {
   const {section, argument} = parseLocation();
   if (section === 'leases') return loadLeasesPage(context);
   if (section === 'health') return renderHealthPage(context);
   if (section === 'audit') return loadAuditPage(argument);
-  return argument ? loadIncidentPage(context, argument) : loadIncidentsPage(context);
+  if (section !== 'incidents') return renderNotFoundPage(`There is no page ${location.hash}.`);
+  if (!argument) return loadIncidentsPage(context);
+  return loadIncidentPage(context, argument).catch((error) => {
+    if (!(error instanceof RefusalError && error.code === 'not_found')) throw error;
+    return renderNotFoundPage(`This manager has no incident ${argument}.`);
+  });
 }
 
 function renderBrand() {

@@ -8,6 +8,7 @@ interface Member {
 
 interface DestinationSettings {
   capacity_pps: number | null;
+  capacity_bps: number | null;
   never_limit_sources: string[];
 }
 
@@ -106,6 +107,8 @@ interface IncidentSummary {
   peak_pps: number | null;
   offered_pps: number;
   delivered_pps: number;
+  offered_bps: number | null;
+  delivered_bps: number | null;
   tolerated_pps: number;
   usual_handshakes_per_s: number | null;
   handshakes_per_s: number | null;
@@ -144,6 +147,8 @@ interface Probe extends Peer {
   coverage_fraction: number;
   inbound_pps: number;
   outbound_pps: number;
+  inbound_bps: number | null;
+  outbound_bps: number | null;
 }
 
 interface Enforcer extends Peer {

@@ -42,8 +42,8 @@ Section describe_overview(const Json& incident, const MemberDirectory& members) 
                                     {"Delivered rate" + suffix, "delivered"},
                                     {"Tolerated rate", "tolerated"},
                                     {"Capacity", "capacity"}}) {
-    if (!incident.at(field + "_pps").is_null())
-      properties.emplace_back(name, describe_measured_rate(incident, field));
+    if (std::string rates = describe_packet_and_bit_rate(incident, field); rates != "-")
+      properties.emplace_back(name, std::move(rates));
   }
   if (!incident.at("handshakes_per_s").is_null()) {
     properties.emplace_back("Clients' handshakes" + suffix, describe_handshakes(incident));
@@ -64,11 +64,11 @@ Section describe_entries(std::string title, const Json& entries, const MemberDir
       .column_names = {"Member", "Link", "Share", "Offered", "Evidence", "Verdict", "Reason"}};
   for (const Json& entry : entries) {
     const std::string link = entry.at("link");
-    section.rows.push_back({members.get_label(entry.at("asn")),
-                            entry.at("direction") == "in" ? link : "unknown; leaves on " + link,
-                            format_percentage(entry.at("share")),
-                            describe_measured_rate(entry, "offered"), describe_evidence(entry),
-                            entry.at("verdict"), entry.at("explanation")});
+    section.rows.push_back(
+        {members.get_label(entry.at("asn")),
+         entry.at("direction") == "in" ? link : "unknown; leaves on " + link,
+         format_percentage(entry.at("share")), describe_packet_and_bit_rate(entry, "offered"),
+         describe_evidence(entry), entry.at("verdict"), entry.at("explanation")});
   }
   return section;
 }
@@ -219,6 +219,13 @@ std::string describe_lease_expiry(const Json& lease) {
 std::string describe_measured_rate(const Json& object, const std::string& name) {
   return object.value(name + "_unknown", false) ? "unknown"
                                                 : describe_rate(object.at(name + "_pps"));
+}
+
+std::string describe_packet_and_bit_rate(const Json& object, const std::string& name) {
+  std::string packet_rate = describe_measured_rate(object, name);
+  const Json bps = object.value(name + "_bps", Json());
+  if (!bps.is_number() || object.value(name + "_unknown", false)) return packet_rate;
+  return (object.at(name + "_pps").is_null() ? "" : packet_rate + ", ") + format_bit_rate(bps);
 }
 
 std::string describe_rate(const Json& pps) {

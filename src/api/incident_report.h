@@ -37,6 +37,8 @@ std::string describe_lease_expiry(const Json& lease);
 std::string describe_rate(const Json& pps);
 // `name` is "offered" or "delivered".
 std::string describe_measured_rate(const Json& object, const std::string& name);
+// Adds NAME_bps if that is known: "45.0 kpps, 21.6 Mbit/s".
+std::string describe_packet_and_bit_rate(const Json& object, const std::string& name);
 size_t count_limits_in_force(const Json& incident);
 
 // Appends one section for the silent members and one for those that answered with gaps.

@@ -5,8 +5,8 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 
+#include "common/bit_rate.h"
 #include "common/clock.h"
-#include "common/packet_rate.h"
 #include "common/result.h"
 
 namespace bifrost {
@@ -45,6 +45,14 @@ inline Json to_unix_json(std::optional<WallTime> time) {
 }
 inline Json to_pps_json(std::optional<PacketRate> rate) {
   return rate ? Json(rate->pps) : Json();
+}
+inline Json to_bps_json(std::optional<BitRate> rate) {
+  return rate ? Json(rate->bps) : Json();
+}
+// Returns null if packets were counted without their bits, as by a node before revision 2.
+inline Json to_bps_json(double bps, double pps) {
+  if (pps == 0) return 0.0;
+  return bps > 0 ? Json(bps) : Json();
 }
 
 }  // namespace bifrost

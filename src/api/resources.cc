@@ -125,6 +125,7 @@ Json convert_incident_event(const wire::IncidentEvent& event) {
       Json json = convert_wire_filter(opened.filter());
       json["action"] = event.has_opened() ? "incident_opened" : "alert_repeated";
       if (opened.has_observed_pps()) json["observed_pps"] = opened.observed_pps();
+      if (opened.has_observed_bps()) json["observed_bps"] = opened.observed_bps();
       if (opened.has_tolerated_pps()) json["tolerated_pps"] = opened.tolerated_pps();
       return json;
     }
@@ -164,6 +165,7 @@ Json convert_entry(const Findings::Entry& entry, wire::Verdict implied_verdict) 
                {"match_count", entry.match_count()},
                {"false_match_bound", entry.false_match_bound()},
                {"offered_pps", entry.offered_pps()},
+               {"offered_bps", to_bps_json(entry.offered_bps(), entry.offered_pps())},
                {"offered_unknown", entry.is_offered_unknown()},
                {"verdict", to_string(has_verdict ? entry.verdict() : implied_verdict)},
                {"reason", to_string(entry.reason())},
@@ -201,6 +203,8 @@ Json convert_incident_summary(const IncidentView& incident) {
   json["peak_pps"] = to_pps_json(incident.peak_rate);
   json["offered_pps"] = findings.offered_pps();
   json["delivered_pps"] = findings.delivered_pps();
+  json["offered_bps"] = to_bps_json(findings.offered_bps(), findings.offered_pps());
+  json["delivered_bps"] = to_bps_json(findings.delivered_bps(), findings.delivered_pps());
   json["offered_unknown"] = findings.is_offered_unknown();
   json["delivered_unknown"] = findings.is_delivered_unknown();
   json["tolerated_pps"] = findings.tolerated_pps();

@@ -13,20 +13,23 @@ double to_fractional_milliseconds(Duration duration) {
 }
 
 Json convert_probe(const ProbeView& probe) {
-  Json json = {{"link", probe.link.id.value},
-               {"kind", to_string(probe.link.kind)},
-               {"has_enforcer", !probe.link.enforcer_name.empty()},
-               {"connected", probe.is_connected},
-               {"recording", probe.is_connected && probe.status.is_recording()},
-               {"sealed_through_unix_s",
-                probe.sealed_through ? to_unix_seconds(*probe.sealed_through) : 0.0},
-               {"clock_offset_ms", to_fractional_milliseconds(probe.clock_offset)},
-               {"round_trip_ms", to_fractional_milliseconds(probe.round_trip)},
-               {"coverage_fraction", probe.status.coverage_fraction()},
-               {"errors", probe.status.input_errors()},
-               {"warnings", probe.status.input_warnings()},
-               {"inbound_pps", probe.status.inbound_pps()},
-               {"outbound_pps", probe.status.outbound_pps()}};
+  Json json = {
+      {"link", probe.link.id.value},
+      {"kind", to_string(probe.link.kind)},
+      {"has_enforcer", !probe.link.enforcer_name.empty()},
+      {"connected", probe.is_connected},
+      {"recording", probe.is_connected && probe.status.is_recording()},
+      {"sealed_through_unix_s",
+       probe.sealed_through ? to_unix_seconds(*probe.sealed_through) : 0.0},
+      {"clock_offset_ms", to_fractional_milliseconds(probe.clock_offset)},
+      {"round_trip_ms", to_fractional_milliseconds(probe.round_trip)},
+      {"coverage_fraction", probe.status.coverage_fraction()},
+      {"errors", probe.status.input_errors()},
+      {"warnings", probe.status.input_warnings()},
+      {"inbound_pps", probe.status.inbound_pps()},
+      {"outbound_pps", probe.status.outbound_pps()},
+      {"inbound_bps", to_bps_json(probe.status.inbound_bps(), probe.status.inbound_pps())},
+      {"outbound_bps", to_bps_json(probe.status.outbound_bps(), probe.status.outbound_pps())}};
   if (probe.link.is_member_link()) json["peer_asn"] = probe.link.peer_asn.value;
   return json;
 }
@@ -57,6 +60,7 @@ Json convert_peer(const std::optional<PeerStatus>& status) {
 Json convert_prefix_settings(const PrefixSettings& settings) {
   return {{"prefix", to_string(settings.prefix)},
           {"capacity_pps", to_pps_json(settings.capacity)},
+          {"capacity_bps", to_bps_json(settings.link_capacity)},
           {"never_limit_sources", convert_prefixes(settings.exempt_sources)}};
 }
 

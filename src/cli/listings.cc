@@ -44,9 +44,9 @@ Section describe_probes(const Json& probes) {
   for (const Json& probe : probes) {
     TableRow row = append_connection({probe.at("link"), probe.at("kind")}, probe);
     if (probe.at("connected")) {
-      row.insert(row.end(),
-                 {format_percentage(probe.at("coverage_fraction")),
-                  describe_rate(probe.at("inbound_pps")), describe_rate(probe.at("outbound_pps"))});
+      row.insert(row.end(), {format_percentage(probe.at("coverage_fraction")),
+                             describe_packet_and_bit_rate(probe, "inbound"),
+                             describe_packet_and_bit_rate(probe, "outbound")});
     }
     section.rows.push_back(std::move(row));
   }
@@ -107,7 +107,7 @@ Section describe_prefix_settings(const Json& entries) {
                   .column_names = {"Prefix", "Capacity", "Never limited"}};
   for (const Json& entry : entries) {
     const std::vector<std::string> sources = entry.at("never_limit_sources");
-    section.rows.push_back({entry.at("prefix"), describe_rate(entry.at("capacity_pps")),
+    section.rows.push_back({entry.at("prefix"), describe_packet_and_bit_rate(entry, "capacity"),
                             sources.empty() ? "-" : fmt::to_string(fmt::join(sources, ", "))});
   }
   return section;

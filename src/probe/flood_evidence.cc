@@ -147,6 +147,7 @@ double FloodEvidence::find_distributed_fraction(const TrafficFilter& filter, Tim
   }
   if (source_sizes.size() < kMinFloodSourceCount) return 0;
   std::vector<double> sizes;
+  sizes.reserve(source_sizes.size());
   for (const auto& [source, size] : source_sizes) sizes.push_back(size);
   std::ranges::sort(sizes, std::greater());
   return std::accumulate(sizes.begin() + kMinFloodSourceCount - 1, sizes.end(), 0.0) / total_size;

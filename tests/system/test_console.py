@@ -348,6 +348,37 @@ def test_rates_without_probes_are_unknown(start_lab, console):
     wait_until(lambda: console.driver.execute_script(script), description="a gap in both series")
 
 
+def test_unknown_page_and_incident_are_not_found(start_lab, console):
+    manager = start_lab(make_chain()).get_manager(VICTIM_ASN)
+    console.sign_in(manager)
+    for path, expected in (
+        ("lease", "There is no page #/lease."),
+        ("incidents/0123456789abcdef", "This manager has no incident 0123456789abcdef."),
+        ("incidents/<b>", "This manager has no incident %3Cb%3E."),
+    ):
+        console.driver.get(f"{manager.api_url}/#/{path}")
+        console.wait_for_text(".page-header", f"Not found{expected}")
+        assert console.read_texts(".banner.critical") == []
+    console.click_label("List the incidents")
+    console.wait_for_text("h1", "Incidents")
+
+
+def test_bit_rates_accompany_packet_rates(start_lab, console):
+    flood = {**make_flood(pps=2000), "vector": "udp", "headers": {"payload_size": 1222}}
+    scenario = make_chain(flows=[flood], alerts=[{**make_alert(), "vector": "udp"}])
+    scenario["networks"][0]["prefix_settings"] = [{"prefix": VICTIM, "capacity_bps": 1e7}]
+    manager = start_lab(scenario).get_manager(VICTIM_ASN)
+    console.sign_in(manager)
+    console.wait_for_text("td", "udp to")
+    console.click_label("udp to")
+    # 2,000 packets of 1,250 bytes a second, of which the limit passes under 5%.
+    pattern = re.compile(r"kbit/s of (19|20)\.\d Mbit/s")
+    wait_until(lambda: pattern.search("".join(console.read_texts(".tile"))), description="bits")
+    console.click_label("Health")
+    console.wait_for_text("[aria-label='Prefix settings']", "10.0 Mbit/s")
+    console.wait_for_text("[data-label=Out]", "kbit/s")
+
+
 def test_link_is_limited_only_once_every_vector_has_a_rule(start_lab, console):
     scenario = make_chain(flows=[make_flood(), make_flood(id="udp-flood", vector="udp")])
     scenario["networks"][1]["policy"] = {"mode": "manual"}

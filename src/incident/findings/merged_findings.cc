@@ -39,6 +39,8 @@ void remove_outdated_findings(IncidentView& view) {
   findings.clear_limits();
   findings.clear_offered_pps();
   findings.clear_delivered_pps();
+  findings.clear_offered_bps();
+  findings.clear_delivered_bps();
   findings.clear_is_offered_unknown();
   findings.clear_is_delivered_unknown();
   findings.clear_other_vector_pps();
@@ -74,7 +76,9 @@ void take_entries(Findings& findings, double UnitedEntry::* rate,
       UnitedEntry& united = entries[get_directed_link(entry)];
       united.*rate += entry.unlimited_pps();
       entry.set_offered_pps(std::max(entry.offered_pps(), united.entry.offered_pps()));
+      entry.set_offered_bps(std::max(entry.offered_bps(), united.entry.offered_bps()));
       united.entry.set_offered_pps(entry.offered_pps());
+      united.entry.set_offered_bps(entry.offered_bps());
       entry.set_limit_state(std::max(entry.limit_state(), united.entry.limit_state()));
       united.entry.set_limit_state(entry.limit_state());
       if (index >= united.list_index) continue;
@@ -285,9 +289,14 @@ void merge_target_views(std::span<TargetView> parts, bool is_primary_current, In
     findings.set_used_sample_count(findings.used_sample_count() + part.used_sample_count());
     // The primary's driver counts what a part receives, but not what the part's limits drop.
     const double counted_pps = is_primary_current ? part.delivered_pps() : 0;
-    findings.set_offered_pps(
-        findings.offered_pps() +
-        std::max(0.0, part.offered_pps() - counted_pps - shared_drops.add_target(part)));
+    const double counted_bps = is_primary_current ? part.delivered_bps() : 0;
+    const double uncounted_pps = part.offered_pps() - counted_pps;
+    const double added_pps = std::max(0.0, uncounted_pps - shared_drops.add_target(part));
+    findings.set_offered_pps(findings.offered_pps() + added_pps);
+    findings.set_offered_bps(findings.offered_bps() +
+                             std::max(0.0, part.offered_bps() - counted_bps) * added_pps /
+                                 std::max(uncounted_pps, 1.0));
+    findings.set_delivered_bps(findings.delivered_bps() + part.delivered_bps() - counted_bps);
     findings.set_delivered_pps(findings.delivered_pps() + part.delivered_pps() - counted_pps);
 
     for (const UnreachedMember& member : part_view.unreached) {

@@ -155,6 +155,34 @@ double estimate_delivered_pps(const RateSources& sources) {
   return std::min(counted_pps, arriving_pps);
 }
 
+// Requires the packet rates of `findings`. A rate stays 0 if a probe reports no bits.
+void add_bit_rates(const RateSources& sources, wire::IncidentFindings& findings) {
+  for (auto* entries : list_entry_lists(findings)) {
+    for (wire::IncidentFindings::Entry& entry : *entries) {
+      const auto count =
+          sources.counts.find_count(get_directed_link(entry), sources.filter, sources.now);
+      entry.set_offered_bps(count ? entry.offered_pps() * count->bits_per_packet : 0);
+    }
+  }
+  const Measurement& victim = sources.victim;
+  findings.set_delivered_bps(victim.offered_bps * findings.delivered_pps() /
+                             std::max(victim.offered_pps, 1.0));
+  // The rules' matches give the size of the dropped packets.
+  double matched_pps = 0;
+  double matched_bps = 0;
+  for (const auto& [key, lease] : sources.leases.get_leases()) {
+    if (!lease.is_in_force() || !lease.count || lease.count->bits_per_packet == 0) continue;
+    matched_pps += lease.count->offered_pps;
+    matched_bps += lease.count->offered_pps * lease.count->bits_per_packet;
+  }
+  const double dropped_pps = std::max(0.0, findings.offered_pps() - findings.delivered_pps());
+  const bool is_known =
+      (dropped_pps == 0 || matched_pps > 0) && (victim.offered_pps == 0 || victim.offered_bps > 0);
+  findings.set_offered_bps(is_known ? findings.delivered_bps() +
+                                          dropped_pps * matched_bps / std::max(matched_pps, 1.0)
+                                    : 0);
+}
+
 }  // namespace
 
 void add_current_rates(const RateSources& sources, wire::IncidentFindings& findings) {
@@ -184,6 +212,7 @@ void add_current_rates(const RateSources& sources, wire::IncidentFindings& findi
   findings.set_offered_pps(std::min(delivered_pps + sources.leases.estimate_dropped_pps(),
                                     std::max(sources.flood_pps, entering_pps)));
   findings.set_delivered_pps(delivered_pps);
+  add_bit_rates(sources, findings);
   // The probes of idle links still answer when those that carry the traffic have failed.
   findings.set_is_delivered_unknown(!sources.victim.is_available ||
                                     (!sources.victim.is_complete && sources.has_local_gap));
