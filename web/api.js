@@ -16,6 +16,9 @@ export class RefusalError extends Error {
 // The request may have reached the manager, and may still take effect.
 export class UnknownOutcomeError extends Error {}
 
+// The change is in force, but too few nodes have stored it.
+export class UnconfirmedError extends UnknownOutcomeError {}
+
 export function hasToken() {
   return sessionStorage.getItem(TOKEN_KEY) !== null;
 }
@@ -34,8 +37,9 @@ export function clearToken() {
  * @param {string} method
  * @param {string} path Relative to /v1/.
  * @param {object} [body]
+ * @param {string} [entityTag]
  */
-async function fetchText(method, path, body) {
+async function fetchText(method, path, body, entityTag) {
   const controller = new AbortController();
   setTimeout(() => controller.abort(), method === 'GET' ? READ_TIMEOUT_MS : WRITE_TIMEOUT_MS);
   let response;
@@ -43,7 +47,10 @@ async function fetchText(method, path, body) {
   try {
     response = await fetch(`v1/${path}`, {
       method,
-      headers: {Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`},
+      headers: {
+        Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`,
+        ...(entityTag && {'If-Match': entityTag}),
+      },
       body: JSON.stringify(body),
       signal: controller.signal,
     });
@@ -54,7 +61,22 @@ async function fetchText(method, path, body) {
     throw new UnknownOutcomeError('the manager does not answer');
   }
   if (response.status < 500 || error.code === 'busy') throw new RefusalError(error);
+  if (error.code === 'unconfirmed') throw new UnconfirmedError(error.message);
   throw new UnknownOutcomeError(error.message);
+}
+
+/**
+ * Resolves to the version of a change, so that no late copy of it can replace a later change.
+ * Without an answer, the manager dates the change by its arrival.
+ * @param {string} method
+ * @param {string} path Relative to /v1/.
+ * @returns {Promise<string | undefined>}
+ */
+function fetchEntityTag(method, path) {
+  // Alerts and revocations never wait for other nodes.
+  const isUrgent = path === 'incidents' || (method === 'DELETE' && path.startsWith('leases'));
+  return callApi('GET', `version?consistency=${isUrgent ? 'local' : 'quorum'}`)
+    .then(({etag}) => etag, () => undefined);
 }
 
 /**
@@ -65,7 +87,8 @@ async function fetchText(method, path, body) {
  * @returns {Promise<any>}
  */
 export async function callApi(method, path, body) {
-  return JSON.parse(await fetchText(method, path, body));
+  const entityTag = method === 'GET' ? undefined : await fetchEntityTag(method, path);
+  return JSON.parse(await fetchText(method, path, body, entityTag));
 }
 
 /**

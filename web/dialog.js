@@ -1,5 +1,5 @@
 // A modal form. Every change is confirmed in one, because rows can move during a click.
-import {UnknownOutcomeError} from './api.js';
+import {UnconfirmedError, UnknownOutcomeError} from './api.js';
 import {FOCUS_REGION_SELECTOR, h, patchChildren, restoreFocus} from './dom.js';
 import {formatError} from './format.js';
 
@@ -17,6 +17,7 @@ const SUBMIT_DELAY_MS = 600;
 
 /** @param {unknown} error */
 function describeFailure(error) {
+  if (error instanceof UnconfirmedError) return `In force: ${error.message}.`;
   return error instanceof UnknownOutcomeError ?
     `The outcome is unknown: ${error.message}. The change may still take effect, so check the ` +
       'page or the audit log.' :

@@ -21,6 +21,10 @@ import {
 
 // Clients count as failing below this fraction of the usual handshake rate.
 const LOW_HANDSHAKE_FRACTION = 0.5;
+const SILENCE_CHOICES = [
+  ['', 'Until this flood ends'], ['900', 'For at least 15 minutes'],
+  ['3600', 'For at least 1 hour'], ['86400', 'For at least 24 hours'],
+];
 
 /**
  * @param {PageContext} context
@@ -31,21 +35,28 @@ function renderIncidentActions(context, incident) {
   const editToleratedRate = () => openDialog(context, {
     title: 'Change the tolerated rate',
     content: [
-      renderRateInput('Tolerated rate', {required: true, value: Math.ceil(incident.tolerated_pps)}),
-      renderNote('Flood traffic that may remain, shared among the entries.'),
+      renderRateInput('Tolerated rate',
+        {placeholder: 'automatic', value: Math.ceil(incident.tolerated_pps)}),
+      renderNote('Flood traffic that may remain, shared among the entries. Leave it empty for ' +
+        'the automatic rate.'),
     ],
     submitLabel: 'Change rate',
     submit: async (values) => {
-      await callApi('PATCH', path, {tolerated_pps: readRateInput(values)});
+      await callApi('PATCH', path, {tolerated_pps: readRateInput(values) || 'automatic'});
     },
   });
   const confirmClosure = () => openDialog(context, {
     title: 'Close this incident?',
-    content: h('p', {}, `This withdraws every limit on ${incident.match}, at every ` +
-      `member. The entries' current rate is ${formatOfferedRate(incident)}.`),
+    content: [
+      h('p', {}, `This withdraws every limit on ${incident.match}, at every ` +
+        `member. The entries' current rate is ${formatOfferedRate(incident)}.`),
+      h('label', {}, 'Ignore the built-in detector', h('select', {name: 'silence'},
+        SILENCE_CHOICES.map(([seconds, label]) => h('option', {value: seconds}, label)))),
+    ],
     submitLabel: 'Close incident',
-    submit: async () => {
-      await callApi('DELETE', path);
+    submit: async (values) => {
+      const silence = values.get('silence');
+      await callApi('DELETE', silence ? `${path}?silence_s=${silence}` : path);
     },
   });
   return [

@@ -30,7 +30,10 @@ async function submitAlert(values) {
     return `Incident ${incident.id} already covers this traffic. Its tolerated rate of ` +
       `${formatRate(incident.tolerated_pps)} is unchanged.`;
   }
-  if (rate === null) return '';
+  if (rate === null) {
+    return incident.confirmed ? '' : 'The incident is open, but not confirmed: too few nodes ' +
+      'have stored it, so a failure can lose it.';
+  }
   return callApi('POST', 'incidents', {...filter, tolerated_pps: rate}).then(() => '',
     (error) => `The incident is open, but its tolerated rate is not confirmed: ${error.message}.`);
 }

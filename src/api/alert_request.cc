@@ -1,7 +1,5 @@
 #include "api/alert_request.h"
 
-#include <ctime>
-
 #include "api/json.h"
 #include "common/decimal_text.h"
 #include "common/text.h"
@@ -19,10 +17,20 @@ Result<std::optional<uint16_t>> read_uint16_field(const Json& object, const std:
   return static_cast<uint16_t>(value);
 }
 
+Result<std::optional<BitRate>> read_bit_rate_field(const Json& object, const std::string& name) {
+  constexpr double kMaxBitRateBps = 1e16;
+  const Json& field = get_field(object, name);
+  if (field.is_null()) return std::nullopt;
+  const double bps = field.is_number() ? field.get<double>() : -1;
+  if (!(bps >= 0 && bps <= kMaxBitRateBps))
+    return make_input_error("{} must be a number from 0 to {:g}", name, kMaxBitRateBps);
+  return BitRate{bps};
+}
+
 Result<Alert> read_alert(const Json& object) {
-  BIFROST_TRY(
-      reject_unknown_fields(object, {"destination", "vector", "source_port", "destination_port",
-                                     "upper_layer_length", "observed_pps", "tolerated_pps"}));
+  BIFROST_TRY(reject_unknown_fields(
+      object, {"destination", "vector", "source_port", "destination_port", "upper_layer_length",
+               "observed_pps", "observed_bps", "tolerated_pps"}));
   BIFROST_ASSIGN(const auto destination, read_text_field(object, "destination", parse_prefix));
   if (!destination) return make_input_error("destination is required");
   BIFROST_ASSIGN(const auto vector, read_text_field(object, "vector", parse_vector));
@@ -33,6 +41,7 @@ Result<Alert> read_alert(const Json& object) {
   BIFROST_ASSIGN(alert.filter.destination_port, read_uint16_field(object, "destination_port"));
   BIFROST_ASSIGN(alert.filter.upper_layer_length, read_uint16_field(object, "upper_layer_length"));
   BIFROST_ASSIGN(alert.observed_rate, read_rate_field(object, "observed_pps"));
+  BIFROST_ASSIGN(alert.observed_bit_rate, read_bit_rate_field(object, "observed_bps"));
   BIFROST_ASSIGN(alert.tolerated_rate, read_rate_field(object, "tolerated_pps"));
   BIFROST_TRY(validate_filter(alert.filter));
   return alert;
@@ -47,21 +56,6 @@ Json convert_label_value(const Json& value) {
   return number ? Json::parse(*number) : Json(text);
 }
 
-// Parses an RFC 3339 time of the years 1970 to 2199, without its fraction of a second.
-std::optional<WallTime> parse_timestamp(const Json& value) {
-  if (!value.is_string()) return std::nullopt;
-  std::string text = value.get<std::string>();
-  if (const size_t start = text.find('.'); start != std::string::npos)
-    text.erase(start, text.find_first_not_of("0123456789", start + 1) - start);
-  std::tm fields{};
-  if (strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S%z", &fields) == nullptr || fields.tm_year < 70 ||
-      fields.tm_year >= 300) {
-    return std::nullopt;
-  }
-  const std::chrono::seconds utc_offset(fields.tm_gmtoff);
-  return WallTime(std::chrono::seconds(timegm(&fields)) - utc_offset);
-}
-
 // Alertmanager does not repeat a refused notification, so only the destination is essential. Each
 // other field is kept if the alert stays valid with it.
 Result<AlertmanagerAlert> read_alertmanager_alert(const Json& element) {
@@ -69,7 +63,7 @@ Result<AlertmanagerAlert> read_alertmanager_alert(const Json& element) {
   Result<Alert> alert = read_alert(object);
   std::vector<std::string> ignored_fields;
   for (const char* name : {"destination", "vector", "source_port", "destination_port",
-                           "observed_pps", "tolerated_pps"}) {
+                           "observed_pps", "observed_bps", "tolerated_pps"}) {
     for (const char* source : {"labels", "annotations"}) {
       const Json value = convert_label_value(get_field(get_field(element, source), name));
       if (value.is_null() || object.contains(name)) continue;
@@ -86,7 +80,7 @@ Result<AlertmanagerAlert> read_alertmanager_alert(const Json& element) {
     }
     BIFROST_TRY(alert);
   }
-  alert->start_time = parse_timestamp(get_field(element, "startsAt"));
+  alert->is_from_webhook = true;
   return AlertmanagerAlert{std::move(*alert), std::move(ignored_fields)};
 }
 
@@ -96,12 +90,14 @@ Result<Alert> parse_alert_request(std::string_view body) {
   return parse_json_object(body).and_then(read_alert);
 }
 
-Result<PacketRate> parse_tolerated_rate_request(std::string_view body) {
+Result<std::optional<PacketRate>> parse_tolerated_rate_request(std::string_view body) {
   BIFROST_ASSIGN(const Json object, parse_json_object(body));
   BIFROST_TRY(reject_unknown_fields(object, {"tolerated_pps"}));
-  BIFROST_ASSIGN(const auto rate, read_rate_field(object, "tolerated_pps"));
-  if (!rate) return make_input_error("tolerated_pps is required");
-  return *rate;
+  if (get_field(object, "tolerated_pps") == "automatic") return std::nullopt;
+  const auto rate = read_rate_field(object, "tolerated_pps");
+  if (!rate) return make_input_error("{}, or \"automatic\"", rate.error().message);
+  if (!*rate) return make_input_error("tolerated_pps is required");
+  return rate;
 }
 
 Result<std::vector<Result<AlertmanagerAlert>>> parse_alertmanager_notification(

@@ -12,7 +12,8 @@ namespace bifrost {
 Result<Alert> parse_alert_request(std::string_view body);
 
 // PATCH /v1/incidents/ID.
-Result<PacketRate> parse_tolerated_rate_request(std::string_view body);
+// Absent for "automatic".
+Result<std::optional<PacketRate>> parse_tolerated_rate_request(std::string_view body);
 
 struct AlertmanagerAlert {
   Alert alert;

@@ -5,8 +5,7 @@
 #include <future>
 #include <thread>
 
-#include "api/call_queue.h"
-#include "api/route.h"
+#include "api/route_dispatch.h"
 #include "common/metrics.h"
 #include "manager/manager.h"
 #include "rpc/asio_loop.h"
@@ -48,7 +47,9 @@ HttpResponse make_unauthorized_response(const HttpRequest& request) {
 class ThreadedApiServer final : public ApiServer {
  public:
   ThreadedApiServer(TokenSet tokens, EventLoop& loop, Manager& manager)
-      : manager_(manager), tokens_(std::move(tokens)), queue_(loop, manager.get_log()) {}
+      : manager_(manager),
+        tokens_(std::move(tokens)),
+        queue_(loop, manager.get_log(), manager.get_registers()) {}
 
   ~ThreadedApiServer() override {
     if (!thread_.joinable()) return;
@@ -129,17 +130,10 @@ class ThreadedApiServer final : public ApiServer {
                  create_reply(route, std::move(respond)),
                  request.arrival_time,
                  std::string(get_header(request.headers, "if-match"))};
-    queue_.push(
-        {.run =
-             [this, &route, call = std::move(call)](Result<> result) {
-               if (result) result = route.handle(manager_, call);
-               if (!result) call.reply.send_error(result.error());
-             },
-         .is_bulk = route.is_bulk,
-         .needs_history = route.needs_history,
-         // A change takes effect even if its client no longer waits for the response.
-         .cancellation = request.method == "GET" ? request.disconnection : std::stop_token(),
-         .arrival_time = route.checks_later_changes ? request.arrival_time : std::nullopt});
+    QueuedCall queued = make_queued_call(manager_, route, std::move(call));
+    // A change takes effect even if its client no longer waits for the response.
+    if (request.method == "GET") queued.cancellation = request.disconnection;
+    queue_.push(std::move(queued));
   }
 
   // The manager's services may keep a reply for longer than this server exists, so the reply

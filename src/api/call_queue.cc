@@ -43,14 +43,15 @@ void CallQueue::run_or_defer_call(QueuedCall call) {
     return call.run(
         make_error(ErrorCode::kBusy, "the client closed its connection while the request waited"));
   }
-  if (!call.needs_history || log_.get_state() == HistoryState::kCurrent) return call.run({});
+  if (log_.get_state() == HistoryState::kCurrent) return start_call(std::move(call));
   const TimePoint now = loop_.now();
   if (!call.reconnection_deadline) {
     const bool is_delayed = now - call.arrival_time.value_or(now) > kMaxClockSkew;
     call.reconnection_deadline = is_delayed ? now + kReconnectionTimeout : now;
   }
   const bool has_timed_out = now >= *call.reconnection_deadline;
-  if (has_timed_out && log_.get_state() != HistoryState::kCatchingUp) return call.run({});
+  if (has_timed_out && (!call.needs_history || log_.get_state() != HistoryState::kCatchingUp))
+    return start_call(std::move(call));
   if (deferred_calls_.size() >= kMaxCallCount ||
       (has_timed_out && now - call.queued_at > kMaxHistoryDelay)) {
     return call.run(make_error(ErrorCode::kBusy, "this replica is catching up with the others"));
@@ -59,6 +60,11 @@ void CallQueue::run_or_defer_call(QueuedCall call) {
     retry_timer_ = loop_.schedule(kHistoryPollInterval, [this] { retry_deferred_calls(); });
   }
   deferred_calls_.push_back(std::move(call));
+}
+
+void CallQueue::start_call(QueuedCall call) {
+  if (!call.needs_history) return call.run({});
+  registers_.refresh([run = std::move(call.run)](bool /*has_quorum*/) { run({}); });
 }
 
 void CallQueue::retry_deferred_calls() {

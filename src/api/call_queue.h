@@ -11,6 +11,7 @@
 
 #include "common/event_log.h"
 #include "common/event_loop.h"
+#include "common/register_store.h"
 
 namespace bifrost {
 
@@ -18,7 +19,7 @@ struct QueuedCall {
   // Runs exactly once: on the loop with no error, or on any thread with the reason for a refusal.
   std::function<void(Result<> admission)> run;
   bool is_bulk = false;
-  bool needs_history = false;
+  bool needs_history = false;    // Waits for the catch-up, and then for a quorum read.
   std::stop_token cancellation;  // Makes the queue refuse the call unless it has started.
   // Of a change that must not replace those which other replicas have made since.
   std::optional<TimePoint> arrival_time;
@@ -36,7 +37,8 @@ class CallQueue {
   // A pause ends the connections, so a delayed change waits this long for a current history.
   static constexpr Duration kReconnectionTimeout = 3s;
 
-  CallQueue(EventLoop& loop, const EventLog& log) : loop_(loop), log_(log) {}
+  CallQueue(EventLoop& loop, const EventLog& log, RegisterStore& registers)
+      : loop_(loop), log_(log), registers_(registers) {}
 
   // Fails with kBusy when push() would refuse, so that a request's body need not be read.
   Result<> check_capacity(bool is_bulk) const;
@@ -45,10 +47,12 @@ class CallQueue {
  private:
   void run_next_call();
   void run_or_defer_call(QueuedCall call);
+  void start_call(QueuedCall call);
   void retry_deferred_calls();
 
   EventLoop& loop_;
   const EventLog& log_;
+  RegisterStore& registers_;
 
   mutable std::mutex mutex_;
   std::deque<QueuedCall> control_calls_;

@@ -5,10 +5,12 @@
 #include "api/override_request.h"
 #include "api/resources.h"
 #include "api/route.h"
+#include "api/versions.h"
 #include "capture/capture_file.h"
 #include "common/metrics.h"
 #include "common/protocol_limits.h"
 #include "common/recent_warnings.h"
+#include "common/text.h"
 #include "manager/ignored_alerts.h"
 #include "manager/manager.h"
 
@@ -26,6 +28,9 @@ class IncidentConverter {
   Json convert(const IncidentView& incident) const {
     Json json = convert_incident(incident, *roster_, local_asn_);
     json["history"] = to_string(history_);
+    json["tolerated_automatic"] = incident.is_rate_automatic;
+    if (incident.silenced_until)
+      json["silenced_until_unix_s"] = to_unix_seconds(*incident.silenced_until);
     return json;
   }
 
@@ -35,12 +40,24 @@ class IncidentConverter {
   HistoryState history_;
 };
 
-IncidentService::ChangeCallback make_change_callback(Manager& manager, const ApiCall& call) {
-  return [&manager, reply = call.reply](Result<IncidentChange> result) {
+Result<std::optional<Version>> read_version(Manager& manager, const ApiCall& call) {
+  return read_request_version(manager.get_registers(), manager.get_loop(), call);
+}
+
+// `subject` names the change in the error for an unconfirmed one. An alert has none, because its
+// sender must not take the error for a refusal.
+ChangeCallback make_change_callback(Manager& manager, const ApiCall& call,
+                                    std::string_view subject = {}) {
+  return [&manager, reply = call.reply, subject](Result<IncidentChange> result) {
     if (!result) return reply.send_error(result.error());
-    reply.send([converter = IncidentConverter(manager), change = std::move(*result)] {
+    reply.send([converter = IncidentConverter(manager), change = std::move(*result), subject] {
+      if (!subject.empty() && !change.outcome.is_confirmed()) {
+        return make_unconfirmed_response(
+            fmt::format("{} of incident {}", subject, change.incident.id), change.outcome);
+      }
       Json json = converter.convert(change.incident);
       json["copy_count"] = change.copy_count;
+      json["confirmed"] = change.outcome.is_confirmed();
       json["new"] = change.is_new;
       HttpResponse response = make_json_response(json, change.is_new ? 201 : 200);
       if (change.is_new) response.headers["Location"] = "/v1/incidents/" + change.incident.id;
@@ -51,22 +68,39 @@ IncidentService::ChangeCallback make_change_callback(Manager& manager, const Api
 
 Result<> submit_alert(Manager& manager, const ApiCall& call) {
   BIFROST_ASSIGN(Alert alert, parse_alert_request(call.body));
+  BIFROST_ASSIGN(alert.version, read_version(manager, call));
   alert.actor = call.token.name;
-  alert.arrival_time = call.arrival_time;
   manager.get_incidents().submit_alert(alert, make_change_callback(manager, call));
   return {};
 }
 
+Result<Duration> read_silence(const QueryParameters& query) {
+  const auto parameter = query.find("silence_s");
+  if (parameter == query.end()) return 0s;
+  if (const auto seconds = parse_unsigned(parameter->second, kMaxSilenceDuration / 1s))
+    return 1s * *seconds;
+  return make_input_error("silence_s is {}; expected an integer from 0 to {}",
+                          quote_text(parameter->second), kMaxSilenceDuration / 1s);
+}
+
 Result<> close_incident(Manager& manager, const ApiCall& call) {
-  manager.get_incidents().close_incident(call.id, call.token.name,
-                                         make_change_callback(manager, call));
+  BIFROST_ASSIGN(const Duration silence, read_silence(call.query));
+  BIFROST_ASSIGN(const auto version, read_version(manager, call));
+  manager.get_incidents().close_incident(
+      call.id, call.token.name, make_change_callback(manager, call, "the close"), version, silence);
   return {};
 }
 
 Result<> set_tolerated_rate(Manager& manager, const ApiCall& call) {
-  BIFROST_ASSIGN(const PacketRate rate, parse_tolerated_rate_request(call.body));
-  manager.get_incidents().set_tolerated_rate(
-      call.id, rate, call.token.name, make_change_callback(manager, call), call.arrival_time);
+  BIFROST_ASSIGN(const auto rate, parse_tolerated_rate_request(call.body));
+  BIFROST_ASSIGN(const auto version, read_version(manager, call));
+  ChangeCallback on_done = make_change_callback(manager, call, "the tolerated rate");
+  IncidentService& incidents = manager.get_incidents();
+  if (rate) {
+    incidents.set_tolerated_rate(call.id, *rate, call.token.name, std::move(on_done), version);
+  } else {
+    incidents.reset_tolerated_rate(call.id, call.token.name, std::move(on_done), version);
+  }
   return {};
 }
 
@@ -99,9 +133,11 @@ Result<> check_override_target(const IncidentView& incident, const LinkOverride&
 Result<> set_link_override(Manager& manager, const ApiCall& call) {
   BIFROST_ASSIGN(const IncidentView incident, manager.get_incidents().get_incident(call.id));
   BIFROST_ASSIGN(const LinkOverride choice, parse_override_request(call.body));
+  BIFROST_ASSIGN(const auto version, read_version(manager, call));
   BIFROST_TRY(check_override_target(incident, choice, manager.get_log().get_state()));
   manager.get_incidents().set_link_override(call.id, choice, call.token.name,
-                                            make_change_callback(manager, call), call.arrival_time);
+                                            make_change_callback(manager, call, "the override"),
+                                            version);
   return {};
 }
 
@@ -180,6 +216,7 @@ class NotificationReply {
   void add_outcome(const Result<IncidentChange>& change) {
     if (change) {
       incident_ids_.insert(change->incident.id);
+      is_confirmed_ &= change->outcome.is_confirmed();
     } else {
       report_ignored_alert("alertmanager", "an Alertmanager alert", change.error());
       // Alertmanager repeats the notification only after a 5xx status, so the highest one wins.
@@ -195,18 +232,21 @@ class NotificationReply {
  private:
   void send_if_complete() {
     if (pending_count_ > 0) return;
-    if (failure_.status == 200) return reply_.send_json({{"incident_ids", incident_ids_}});
+    if (failure_.status == 200)
+      return reply_.send_json({{"incident_ids", incident_ids_}, {"confirmed", is_confirmed_}});
     reply_.send([response = failure_] { return response; });
   }
 
   ApiReply reply_;
   size_t pending_count_;
   std::set<std::string> incident_ids_;
+  bool is_confirmed_ = true;
   HttpResponse failure_;
 };
 
 Result<> handle_alertmanager_notification(Manager& manager, const ApiCall& call) {
   BIFROST_ASSIGN(auto alerts, parse_alertmanager_notification(call.body));
+  BIFROST_ASSIGN(const auto version, read_version(manager, call));
   const auto reply = std::make_shared<NotificationReply>(call.reply, alerts.size());
   std::vector<Alert> valid_alerts;
   for (Result<AlertmanagerAlert>& element : alerts) {
@@ -223,7 +263,7 @@ Result<> handle_alertmanager_notification(Manager& manager, const ApiCall& call)
                                  alert.filter.destination, fmt::join(ignored_fields, "; ")));
     }
     alert.actor = call.token.name;
-    alert.arrival_time = call.arrival_time;
+    alert.version = version;
     valid_alerts.push_back(std::move(alert));
   }
   manager.get_incidents().submit_alerts(
@@ -238,7 +278,8 @@ void add_incident_routes(std::vector<Route>& routes) {
   routes.push_back({.method = "POST",
                     .path = "/v1/incidents",
                     .handle = submit_alert,
-                    .max_body_bytes = kMaxJsonBodyBytes});
+                    .max_body_bytes = kMaxJsonBodyBytes,
+                    .checks_later_changes = true});
   routes.push_back({.method = "GET",
                     .path = "/v1/incidents",
                     .handle = list_incidents,
@@ -254,15 +295,19 @@ void add_incident_routes(std::vector<Route>& routes) {
                     .path = "/v1/incidents/{id}",
                     .handle = set_tolerated_rate,
                     .max_body_bytes = kMaxJsonBodyBytes,
-                    .needs_history = true});
+                    .needs_history = true,
+                    .checks_later_changes = true});
   routes.push_back({.method = "DELETE",
                     .path = "/v1/incidents/{id}",
                     .handle = close_incident,
-                    .needs_history = true});
+                    .query_names = {"silence_s"},
+                    .needs_history = true,
+                    .checks_later_changes = true});
   routes.push_back({.method = "POST",
                     .path = "/v1/incidents/{id}/overrides",
                     .handle = set_link_override,
-                    .needs_history = true});
+                    .needs_history = true,
+                    .checks_later_changes = true});
   routes.push_back({.method = "GET",
                     .path = "/v1/incidents/{id}/report",
                     .handle = get_report,
@@ -278,7 +323,8 @@ void add_incident_routes(std::vector<Route>& routes) {
   routes.push_back({.method = "POST",
                     .path = "/v1/webhooks/alertmanager",
                     .handle = handle_alertmanager_notification,
-                    .max_body_bytes = 4 * kMaxJsonBodyBytes});
+                    .max_body_bytes = 4 * kMaxJsonBodyBytes,
+                    .checks_later_changes = true});
 }
 
 }  // namespace bifrost

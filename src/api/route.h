@@ -57,7 +57,7 @@ struct Route {
   Access access = Access::kOperator;
   std::vector<std::string_view> query_names;
   size_t max_body_bytes = 1024;       // By default, enough for a client that always sends "{}".
-  bool needs_history = false;         // Waits while the replica catches up.
+  bool needs_history = false;         // Waits while the replica catches up, and reads a quorum.
   bool is_bulk = false;               // Runs after other requests and is the first to be refused.
   bool checks_later_changes = false;  // After a pause, waits until the history is current.
 };

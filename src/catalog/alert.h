@@ -5,13 +5,17 @@
 #include <string>
 #include <vector>
 
-#include "common/clock.h"
+#include "common/bit_rate.h"
 #include "common/packet_rate.h"
+#include "common/register_store.h"
 #include "packet/traffic_filter.h"
 #include "proto/incident_event.pb.h"
 #include "proto/probe.pb.h"
 
 namespace bifrost {
+
+// The actor of the events that no operator or detector caused.
+inline constexpr const char* kSystemActor = "bifrost";
 
 // The actor of the built-in detector's alerts is this and the probe's link.
 inline constexpr const char* kDetectorActorPrefix = "detector:";
@@ -26,12 +30,19 @@ struct Alert {
   std::vector<int> dominant_vectors;  // From the detector: see wire::FloodAlert.
   std::vector<wire::DetectorHold> holds;  // Likewise. Not stored.
   std::optional<PacketRate> observed_rate;
+  std::optional<BitRate> observed_bit_rate;
   std::optional<PacketRate> tolerated_rate;
-  std::string actor;                      // The token name or the component, for the audit log.
-  std::optional<TimePoint> arrival_time;  // At this host; by default, the current time. Not stored.
-  std::optional<WallTime> start_time;     // Alertmanager's `startsAt`. Not stored.
-  // Present if the alert had joined an incident that was closed.
-  std::optional<wire::IncidentEvent::Succession> succession;
+  std::string actor;  // The token name or the component, for the audit log.
+  // From If-Match, or the arrival time of a delayed alert. Absent: it follows every known change.
+  std::optional<Version> version;
+  bool is_from_webhook = false;
 };
+
+std::optional<Alert> decode_alert(const wire::IncidentEvent::Opened& message,
+                                  const std::string& actor);
+wire::IncidentEvent::Opened encode_alert(const Alert& alert);
+
+// The identifier of the record that an alert opens. Every copy of the alert gets the same one.
+std::string derive_incident_id(const TrafficFilter& filter, Version version);
 
 }  // namespace bifrost

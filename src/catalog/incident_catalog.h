@@ -1,27 +1,33 @@
-// The stored incidents, folded from the event log. The result depends neither on the order of the
-// events nor on how often each is applied.
+// A member's incidents, as a view of its registers. The result depends neither on the order in
+// which they arrive nor on how often each is applied. The event log adds only the findings.
 //
-// Every alert for a new destination or filter has a record. An open record that another open record
-// covers (enclosing destination, and the same vector or `any`) is merged into it. A primary record
-// and its merged ones are one incident: they are listed and closed together.
+// A record gives an identifier to a target, from an opening alert to a close. An open record that
+// another open record covers is merged into it. A primary record and its merged ones are one
+// incident: they are listed and closed together. Alerts, closes and settings belong to the targets,
+// so they need no identifier to be ordered.
 //
-// A merge does not change how a destination is protected. A *target* is a record with its own
-// driver, and so with its own ceilings, settings, findings and leases. A target serves another
-// record only if they have the same destination, or if it is the aggregate of that record's burst.
+// A merge does not change how a destination is protected. The records that get_targets() returns
+// have their own drivers, and so their own ceilings, findings and leases. One of them serves
+// another record only if they have the same destination, or if it is the aggregate of that record's
+// burst.
 #pragma once
 
 #include <map>
 #include <optional>
 #include <set>
 #include <string>
-#include <tuple>
 #include <vector>
 
 #include "catalog/alert.h"
-#include "catalog/replica_clocks.h"
+#include "catalog/target_overrides.h"
+#include "catalog/target_table.h"
+#include "catalog/tolerated_rates.h"
+#include "common/clock.h"
 #include "common/event_log.h"
 
 namespace bifrost {
+
+inline constexpr const char* kIncidentKeyPrefix = "incident/";
 
 // A further alert joins the incident without a record of its own.
 inline constexpr size_t kMaxMergedRecordCount = 2048;
@@ -33,40 +39,21 @@ inline constexpr size_t kMaxTargetCountForMerge = 512;
 // another flood, which the prefix's ceilings and rules may miss.
 inline constexpr Duration kAggregatedBurstDuration = 10s;
 
-// Repeats of an alert within this time share one event, which bounds the log's growth.
-inline constexpr Duration kRepeatedAlertInterval = 1s;
-
-// The actor of the events that no operator or detector caused.
-inline constexpr const char* kSystemActor = "bifrost";
-
-// Orders conflicting events. An event that is not durable yet comes last.
-using EventRank = std::pair<uint64_t, uint64_t>;
-
-using LinkOverride = wire::IncidentEvent::LinkOverride;
 using FindingsSnapshot = wire::IncidentEvent::Closed;
 
 template <typename T>
-struct Ordered {
-  EventRank order;
+struct Versioned {
+  Version version;
   T value;
 };
-
-template <typename T>
-void keep_latest(std::optional<Ordered<T>>& field, EventRank order, T value) {
-  if (!field || order > field->order) field = Ordered<T>{order, std::move(value)};
-}
 
 struct Closure {
   WallTime time;
   std::string actor;
   std::string primary_id;
-  wire::WriterClock writer_clock;
-};
-
-struct RepeatedAlert {
-  Alert alert;
-  WallTime time;
-  std::string successor_id;
+  // Only for a primary: its settings at the close.
+  std::vector<LinkOverride> link_overrides;
+  std::optional<PacketRate> tolerated_rate;
 };
 
 struct EventPosition {
@@ -74,20 +61,14 @@ struct EventPosition {
   uint64_t sequence = 0;
 };
 
-std::optional<Alert> decode_alert(const wire::IncidentEvent::Opened& message,
-                                  const std::string& actor);
-wire::IncidentEvent::Opened encode_alert(const Alert& alert);
-
 struct IncidentRecord {
   std::string id;
-  std::optional<Ordered<Alert>> alert;  // Absent until the opening event arrives.
+  std::optional<Versioned<Alert>> alert;  // Absent until the opening arrives.
   TrafficFilter filter;  // The alert's, or all vectors of its destination once it is widened.
   WallTime opened_at;
-  wire::WriterClock opener_clock;
-  // The opener knew of no later close. Absent in the events of release 0.1.0.
-  std::optional<WallTime> latest_close_time;
-  bool is_refused = false;      // The opening alert was answered with an error.
-  std::string duplicate_of_id;  // The opening alert was answered with this other incident's id.
+  WallTime repeated_at;           // Of the latest alert that joined it.
+  uint64_t settings_time_us = 0;  // Earlier settings of its target belong to a closed incident.
+  bool is_refused = false;        // The opening alert was answered with an error.
   bool is_aggregate = false;
   // Such an aggregate limits at this member only, and the records under it keep their drivers.
   std::optional<Asn> sole_member;
@@ -95,62 +76,62 @@ struct IncidentRecord {
   bool is_retired = false;         // It is no target, and serves no other record.
   std::set<Asn> refusing_members;  // Their policies refuse the prefix of this retired aggregate.
   // Of the event with which an alert without a vector was given to this record.
-  std::optional<EventRank> widening_order;
-  bool is_local = false;      // Opened by this process.
-  bool is_seen_open = false;  // By this process, at the enforcers or at other members.
-  bool has_parent = false;    // A release before 0.4.0 opened it for another incident's vector.
-  std::optional<Ordered<PacketRate>> tolerated_rate;  // Of an update.
-  std::optional<Ordered<PacketRate>> repeated_alert_rate;
-  std::map<std::tuple<uint32_t, std::string, Direction>, Ordered<LinkOverride>> link_overrides;
-  std::optional<Ordered<Closure>> closure;
+  std::optional<Version> widening_version;
+  bool is_verified = false;  // This process has opened it, or has seen it open at other nodes.
+  std::string parent_id;     // A release before 0.4.0 opened it for a vector of that incident.
+  std::optional<Versioned<Closure>> closure;  // The earliest one.
   std::set<std::string> closed_merged_ids;
-  bool lacks_merged_records = false;  // They have been removed from the catalog.
-  std::map<TrafficFilter, Ordered<RepeatedAlert>> repeated_alerts;  // The latest of each filter.
-  uint64_t superseded_alert_time_us = 0;  // The alerts up to this order time precede a close.
-  std::optional<wire::IncidentEvent::Succession> succession;  // United over all openings.
-  bool has_original_close = false;  // Otherwise each close, if any, was learned from an enforcer.
-  // Of the events that came from the log, which may still lack them on the local disk.
-  std::vector<EventPosition> opening_positions;
-  std::vector<EventPosition> closing_positions;
-  // The latest of each writer, and those of the closes after the first one. Empty once the incident
-  // is no longer among the last kMaxListedClosedIncidents.
-  std::map<EventRank, FindingsSnapshot> snapshots;
-  uint64_t snapshot_version = 0;  // Rises with each change to `snapshots`.
-  // Written before release 0.4.0, and only displayed.
-  std::optional<Ordered<Vector>> legacy_vector;
-  std::optional<Ordered<wire::IncidentEvent::Profile>> legacy_profile;
 
-  // The order time of the latest of `repeated_alerts`; 0 for none.
-  uint64_t get_latest_repeat_time_us() const;
-  // When `alert` was received. A successor is opened later.
-  EventRank get_alert_order() const {
-    return succession ? EventRank{succession->alert_time_us(), 0} : alert->order;
-  }
+  // The remaining fields come from the event log.
+  // Of its closing events, which the local disk may still lack.
+  std::vector<EventPosition> closing_positions;
+  // The findings of the earliest closing event. Like `snapshots`, they are kept only while the
+  // incident is open or among the last kMaxListedClosedIncidents.
+  std::optional<Versioned<FindingsSnapshot>> final_state;
+  // The latest of each writer, and those of the closes after the first one.
+  std::map<Version, FindingsSnapshot> snapshots;
+  uint64_t snapshot_version = 0;  // Rises with each change to `snapshots`.
+  // Written by earlier releases, and only displayed.
+  std::string duplicate_of_id;
+  std::optional<Versioned<Vector>> legacy_vector;
+  std::optional<Versioned<wire::IncidentEvent::Profile>> legacy_profile;
+
+  TargetKey get_target_key() const { return {filter, sole_member}; }
   bool is_newer_than(Duration age, const Clock& clock) const {
     return std::chrono::abs(clock.wall_now() - opened_at) < age;
   }
-  bool covers_filter(const TrafficFilter& other) const;
+  bool covers_traffic(const TrafficFilter& other) const { return covers_target(filter, other); }
   bool covers(const IncidentRecord& other) const {
-    return (!sole_member || sole_member == other.sole_member) && covers_filter(other.filter);
+    return (!sole_member || sole_member == other.sole_member) && covers_traffic(other.filter);
   }
 };
 
+// Derives the register's key from `value`. Each close of an identifier has a key of its own.
+RegisterWrite encode_incident_register(const wire::IncidentRegister& value, Version version);
+
 class IncidentCatalog {
  public:
-  // Ignores an invalid event. An event without a logical time was created by this process and is
-  // not durable yet.
+  // These ignore invalid values.
+  // Returns the primary whose close `change` is or completes, or null. A tombstone removes its
+  // record.
+  const IncidentRecord* apply_incident_register(const wire::Register& change);
+  // Returns the new entry, or null.
+  const TargetEntry* apply_target_register(const wire::Register& change);
+  // Takes the findings of `event`. One without a sequence is not durable yet.
   void apply_event(const wire::Event& event);
 
+  const TargetTable& get_target_table() const { return target_table_; }
+
   // Until this call, stored incidents may have been closed without this replica's knowledge, so
-  // a local record is never merged into one of them.
+  // a verified record is never merged into one of them.
   void mark_history_verified();
-  // The same for the records of incidents that other nodes have shown to be open.
-  void mark_incidents_verified(const std::vector<const IncidentRecord*>& primaries);
+  // The same for one record, which need not exist yet.
+  void mark_record_verified(const std::string& id);
   bool is_verified(const IncidentRecord& record) const {
-    return is_history_verified_ || record.is_local || record.is_seen_open;
+    return is_history_verified_ || record.is_verified;
   }
 
-  // Returns null until the opening event has arrived, and after the record is removed.
+  // Returns null until the opening has arrived, and after the record is removed.
   const IncidentRecord* find_record(const std::string& id) const;
   // Returns the record that `id` is or is merged into, or null.
   const IncidentRecord* find_primary(const std::string& id) const;
@@ -191,123 +172,71 @@ class IncidentCatalog {
   const IncidentRecord* find_covering_incident(const Alert& alert) const;
   // True if the alerts that opened `primary` and its merged incidents were all refused.
   bool has_only_refused_alerts(const IncidentRecord& primary) const;
-  // Returns the open primaries that a close would have included, with all of their merged
-  // incidents, if its writer had known them.
-  std::vector<const IncidentRecord*> find_duplicates_of_closed(const ReplicaClocks& clocks) const;
-  // Returns, once each, the alerts that joined a closed record, beat its close and have no
-  // successor yet.
-  std::vector<RepeatedAlert> take_alerts_after_closes();
-  WallTime get_latest_close_time() const { return latest_close_time_; }
+  // Returns the identifiers that exceed kMaxClosedRecordCount, those of the oldest closes.
+  std::vector<std::string> list_expired_ids() const;
 
-  // The latest rate that was set for the destination of `record`, for its whole incident, or by an
-  // alert that joined it. An aggregate has the sum of its alerts' rates.
-  std::optional<PacketRate> get_tolerated_rate(const IncidentRecord& record) const {
-    return find_tolerated_rates(record).operator_rate;
-  }
-  // Without such a rate: the highest one of the hosts that `record` shares with another incident.
-  std::optional<PacketRate> get_min_automatic_rate(const IncidentRecord& record) const {
-    return find_tolerated_rates(record).min_automatic_rate;
-  }
-  // The parts of that rate, if it is the sum of those of several vectors.
-  std::map<Vector, PacketRate> get_vector_rates(const IncidentRecord& target) const;
-  // The latest rate that was set on `record` itself.
-  std::optional<Ordered<PacketRate>> get_own_rate(const IncidentRecord& record) const;
-  // The choices that are in effect in the incident, without those whose mode is automatic.
+  // Returns the latest alert for the destination of `record` that it covers, or null.
+  const TargetEntry* find_latest_alert(const IncidentRecord& record) const;
+  // Returns the open primaries whose alerts closes have all ended. The writer of such a close did
+  // not know their identifiers.
+  std::vector<const IncidentRecord*> find_ended_incidents() const;
+  // True if no close has ended `alert`, although the record that it joined is closed.
+  bool lacks_record(const TargetEntry& alert) const;
+
+  // The next functions take an open record.
+  ToleratedRates get_tolerated_rates(const IncidentRecord& record) const;
+  // See list_displayed_overrides() and resolve_link_overrides().
   std::vector<LinkOverride> get_link_overrides(const IncidentRecord& primary) const;
-  // One per link and vector. The rules of `target` also match the destinations inside it, so it
-  // gets their lifts, and their rates as MODE_AUTOMATIC with a lower bound in `rate_pps`.
   std::vector<LinkOverride> get_target_overrides(const IncidentRecord& target) const;
+  // These consider only the commands that were given to `record` itself.
+  bool has_own_update(const IncidentRecord& record) const;
+  bool has_own_override(const IncidentRecord& record) const;
+  // The registers of `kind` that overlap `record` and are in effect.
+  TargetTable::Entries list_settings(const IncidentRecord& record, RegisterKind kind) const;
   // True if an override is in effect for a destination that is a proper part of `prefix`.
   bool has_override_within(const Prefix& prefix) const;
+
   // The vectors that the records of `primary` name.
   std::set<Vector> get_stored_vectors(const IncidentRecord& primary) const;
   // Returns null unless `primary` is one of the last kMaxListedClosedIncidents closed ones.
-  const wire::IncidentEvent::Closed* find_final_state(const IncidentRecord& primary) const;
+  const FindingsSnapshot* find_final_state(const IncidentRecord& primary) const;
 
  private:
-  struct ToleratedRates {
-    std::optional<PacketRate> operator_rate;
-    std::optional<PacketRate> min_automatic_rate;
-  };
-
-  // A record of another incident whose alert has the traffic of `filter` in common with a primary.
-  struct ForeignRecord {
-    const IncidentRecord* record = nullptr;
-    const TrafficFilter* filter = nullptr;
-  };
-
   struct Groups {
-    std::vector<const IncidentRecord*>
-        records;  // The open ones; a filter precedes those it covers.
+    // The open ones. A filter precedes those that it covers.
+    std::vector<const IncidentRecord*> records;
     std::vector<const IncidentRecord*> primaries;
     std::vector<const IncidentRecord*> targets;
     std::vector<const IncidentRecord*> prefix_targets;
     std::vector<const IncidentRecord*> aggregates;
     std::vector<const IncidentRecord*> member_aggregates;  // The targets with a sole member.
-    std::vector<const IncidentRecord*> records_with_overrides;
     std::map<std::string, const IncidentRecord*> primaries_by_id;
     std::map<std::string, const IncidentRecord*> targets_by_id;
     std::map<std::string, std::set<std::string>> merged_ids;  // By the primary's id.
     std::map<std::string, std::set<std::string>> served_ids;  // By the target's id.
     std::map<std::string, std::vector<const IncidentRecord*>> overlapping_records;  // By id.
-    std::map<std::string, std::vector<const IncidentRecord*>> records_with_rates;   // By primary.
-    std::map<std::string, std::vector<ForeignRecord>> foreign_records;              // By primary.
+    // The earliest `settings_time_us` of each target's open records. Filled on first use.
+    std::map<TargetKey, uint64_t> settings_times_us;
   };
 
-  // A closed record whose changes after `start_time_us` apply to an alert that beat its close.
-  struct Predecessor {
-    const IncidentRecord* record = nullptr;
-    uint64_t start_time_us = 0;
-  };
-
-  struct ScopedOverride {
-    TrafficFilter scope;  // The filter of its record when the choice was made.
-    LinkOverride choice;
-    EventRank order;
-  };
-
-  void assign_targets(Groups& groups) const;
-  static void index_overlapping_records(Groups& groups);
-  std::optional<Ordered<PacketRate>> get_updated_rate(const IncidentRecord& record) const;
-  std::optional<Ordered<PacketRate>> find_rate_in_incident(const IncidentRecord& record) const;
-  std::optional<Ordered<PacketRate>> sum_aggregated_rates(const IncidentRecord& aggregate) const;
-  // By link and then oldest first, without those that a later choice for an enclosing destination
-  // has replaced.
-  std::vector<ScopedOverride> list_effective_overrides(const IncidentRecord& primary) const;
-  // The same without the choices that other incidents have for its traffic.
-  std::vector<ScopedOverride> list_own_overrides(const IncidentRecord& primary) const;
-  static std::vector<ScopedOverride> remove_replaced_overrides(std::vector<ScopedOverride> changes);
-  void apply_opened(const wire::Event& event, EventRank order, IncidentRecord& record);
-  void apply_repeated_alert(const wire::Event& event, EventRank order, IncidentRecord& record);
-  static void apply_succession(const wire::IncidentEvent::Succession& succession,
-                               IncidentRecord& successor);
-  std::vector<Predecessor> list_predecessors(const IncidentRecord& record) const;
-  // True if the close of `closed` ends an alert for `filter` with the order time `time_us`.
-  bool supersedes_alert(const IncidentRecord& closed, const TrafficFilter& filter,
-                        uint64_t time_us) const;
-  // True if `record` is a successor, and its predecessor's close has turned out to be later.
-  bool has_superseded_opening(const IncidentRecord& record) const;
-  // The same for its repeated alerts too.
-  bool has_superseded_alerts(const IncidentRecord& record) const;
-  void supersede_alerts(const wire::Event& event, IncidentRecord& record);
-  ToleratedRates find_tolerated_rates(const IncidentRecord& record) const;
-  void apply_closed(const wire::Event& event, EventRank order, IncidentRecord& primary);
-  // True if an incident that covers `primary` was closed, and its opener did not know of that
-  // close.
-  bool has_closed_duplicate(const IncidentRecord& primary) const;
+  void apply_opening(const wire::IncidentRegister::Opening& opening, Version version,
+                     IncidentRecord& record);
+  void apply_close(const wire::IncidentRegister::Close& close, Version version,
+                   IncidentRecord& primary);
+  void remove_record(const std::string& id);
+  bool keeps_findings(const IncidentRecord& record) const;
   void remove_old_findings();
-  // Invalidates the pointers to the removed records.
-  void remove_old_records();
   IncidentRecord& get_record(const std::string& id);
   const Groups& get_groups() const;
+  void assign_targets(Groups& groups) const;
+  static void index_overlapping_records(Groups& groups);
+  bool is_ended(const IncidentRecord& record) const;
+  bool is_in_effect(const TargetEntry& setting, const IncidentRecord& record) const;
 
+  TargetTable target_table_;
   std::map<std::string, IncidentRecord> records_;
   std::set<std::string> open_ids_;
-  std::set<std::pair<EventRank, std::string>> closings_;
-  std::map<EventRank, wire::IncidentEvent> final_states_;  // The most recent closes.
-  std::set<std::string> unchecked_closed_ids_;             // Input of take_alerts_after_closes().
-  uint64_t pending_event_count_ = 0;
-  WallTime latest_close_time_;
+  std::set<std::pair<Version, std::string>> closings_;  // Of the closed primaries.
   bool is_history_verified_ = false;
   mutable std::optional<Groups> groups_;  // Cache of the open records' grouping.
 };

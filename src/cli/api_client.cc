@@ -102,11 +102,20 @@ tl::unexpected<Error> convert_error_response(const HttpResponse& response) {
       response.status);
 }
 
+bool is_change(const HttpRequest& request) {
+  return request.method != "GET" && !request.target.starts_with("/v1/traces");
+}
+
+bool is_unconfirmed(const HttpResponse& response) {
+  const Json body = Json::parse(response.body, nullptr, false);
+  const Json::json_pointer pointer("/error/code");
+  return body.contains(pointer) && body.at(pointer) == "unconfirmed";
+}
+
 // A request that timed out or failed inside the manager may have been stored all the same.
 tl::unexpected<Error> mark_outcome_unknown(const HttpRequest& request, Error error) {
-  if (request.method != "GET" && !request.target.starts_with("/v1/traces")) {
+  if (is_change(request))
     error.message += "; the outcome is unknown, and repeating the command is safe";
-  }
   return tl::unexpected(std::move(error));
 }
 
@@ -120,14 +129,30 @@ Result<ApiClient> ApiClient::create(ConnectionFlags flags) {
   return client;
 }
 
-Result<std::string> ApiClient::fetch_text(const HttpRequest& request) {
+Result<std::string> ApiClient::fetch_entity_tag(const HttpRequest& change) {
+  // Alerts and revocations never wait for other nodes.
+  const bool is_urgent = change.target == "/v1/incidents" ||
+                         (change.method == "DELETE" && change.target.starts_with("/v1/leases"));
+  const Result<HttpResponse> response =
+      http_client_->send({"GET", is_urgent ? "/v1/version?consistency=local" : "/v1/version"});
+  if (!response)
+    return make_error(response.error().code, "{}; nothing was changed", response.error().message);
+  return std::string(get_header(response->headers, "etag"));
+}
+
+Result<std::string> ApiClient::fetch_text(HttpRequest request) {
   constexpr Duration kRetryDelay = 1s;
+  if (is_change(request)) {
+    BIFROST_ASSIGN(std::string tag, fetch_entity_tag(request));
+    if (!tag.empty()) request.headers["If-Match"] = std::move(tag);
+  }
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout_;
   while (true) {
     Result<HttpResponse> response = http_client_->send(request);
     if (!response) return mark_outcome_unknown(request, response.error());
     if (response->status / 100 == 2) return std::move(response->body);
-    if (response->status < 500) return convert_error_response(*response);
+    if (response->status < 500 || is_unconfirmed(*response))
+      return convert_error_response(*response);
     if (response->status != 503 || std::chrono::steady_clock::now() + kRetryDelay >= deadline) {
       return mark_outcome_unknown(request, convert_error_response(*response).value());
     }

@@ -27,11 +27,15 @@ class ApiClient {
   static Result<ApiClient> create(ConnectionFlags flags);
 
   // Returns the body of a 2xx response, or the server's error message. Repeats a request that was
-  // refused with 503 until the timeout; every API request is idempotent.
-  Result<std::string> fetch_text(const HttpRequest& request);
+  // refused with 503 until the timeout; every API request is idempotent. A change gets a version
+  // first, so that no late copy of it can replace a later change.
+  Result<std::string> fetch_text(HttpRequest request);
   Result<Json> fetch_json(const HttpRequest& request);
 
  private:
+  // Empty if the manager runs an earlier release.
+  Result<std::string> fetch_entity_tag(const HttpRequest& change);
+
   std::unique_ptr<HttpClient> http_client_;
   Duration timeout_{};
 };

@@ -136,10 +136,14 @@ Document describe_alert_outcome(const Json& incident) {
           ? ""
           : fmt::format(" The alert was merged into it; its tolerated rate is now {}.",
                         describe_rate(incident.at("tolerated_pps")));
-  return {
-      {.paragraph = fmt::format("Incident {} is open: {}.{}", id, describe_traffic(incident), note),
-       .preformatted_lines = {
-           fmt::format("Follow it with: bifrost incident show {} --watch", id)}}};
+  const char* warning = incident.value("confirmed", true)
+                            ? ""
+                            : " The alert is not confirmed: too few nodes have stored it, so a "
+                              "failure can lose it.";
+  return {{.paragraph = fmt::format("Incident {} is open: {}.{}{}", id, describe_traffic(incident),
+                                    note, warning),
+           .preformatted_lines = {
+               fmt::format("Follow it with: bifrost incident show {} --watch", id)}}};
 }
 
 Document describe_closure(const Json& incident) {
@@ -262,9 +266,18 @@ void add_incident_commands(CLI::App& app, const OperatorArgumentsPointer& argume
       ->transform(make_choice_validator({"all", "open", "closed"}));
   add_watch_options(list, arguments->common);
   add_watch_options(show, arguments->common);
-  add_body_option<double>(update, "--tolerated-pps", "tolerated_pps",
-                          "Flood traffic that may remain", *arguments)
-      ->required();
+  auto* rate = update.add_option_group("Tolerated rate")->require_option(1);
+  add_body_option<double>(*rate, "--tolerated-pps", "tolerated_pps",
+                          "Flood traffic that may remain", *arguments);
+  rate->add_flag_callback(
+      "--automatic", [arguments] { arguments->body["tolerated_pps"] = "automatic"; },
+      "Remove the rates that operators have set");
+  close
+      .add_option_function<std::string>(
+          "--silence-s",
+          [arguments](const std::string& value) { arguments->query["silence_s"] = value; },
+          "Ignore the built-in detector for at least this long")
+      ->type_name("SECONDS");
 }
 
 void add_limit_commands(CLI::App& app, const OperatorArgumentsPointer& arguments) {
@@ -292,6 +305,7 @@ void add_limit_commands(CLI::App& app, const OperatorArgumentsPointer& arguments
         ->transform(make_choice_validator({"in", "out"}));
     if (has_rate) {
       add_body_option<double>(command, "--rate-pps", "rate_pps", "Default: computed", *arguments);
+      add_body_option<double>(command, "--rate-bps", "rate_bps", "The same in bit/s", *arguments);
     }
   }
 }

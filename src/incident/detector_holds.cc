@@ -1,7 +1,6 @@
 #include "incident/detector_holds.h"
 
-#include "catalog/alert.h"
-#include "common/event_log.h"
+#include <ranges>
 
 namespace bifrost {
 namespace {
@@ -52,8 +51,9 @@ bool limits_flood(const wire::IncidentFindings::Lease& lease) {
 
 }  // namespace
 
-DetectorHolds::DetectorHolds(const Clock& clock, Transport& transport, const ProbeClient& probes)
-    : clock_(clock), transport_(transport), probes_(probes) {
+DetectorHolds::DetectorHolds(const Clock& clock, Transport& transport, const ProbeClient& probes,
+                             IncidentStore& store)
+    : clock_(clock), transport_(transport), probes_(probes), store_(store) {
   transport.add_connection_handler([this](const NodeId& peer, bool is_connected) {
     if (!is_connected || peer.role != Role::kProbe || (holds_.empty() && end_times_.empty()))
       return;
@@ -105,69 +105,83 @@ void DetectorHolds::add_held_floods(const IncidentRecord& target, const Incident
   }
 }
 
-DetectorHolds::Hold& DetectorHolds::find_or_add_hold(const HoldKey& key, uint64_t close_time_us,
-                                                     Duration flood_age) {
-  std::vector<Hold>& holds = holds_[key.first];
-  const auto hold = std::ranges::find(holds, key.second, &Hold::flood);
-  if (hold != holds.end()) return *hold;
-  return holds.emplace_back(Hold{key.second, close_time_us, clock_.now() - flood_age});
-}
-
-void DetectorHolds::end_hold(const HoldKey& key) {
-  end_times_[key] = clock_.now();
-  if (const auto holds = holds_.find(key.first); holds != holds_.end()) {
-    std::erase_if(holds->second, [&](const Hold& hold) { return hold.flood == key.second; });
-  }
-}
-
-void DetectorHolds::apply_event(const wire::Event& event) {
-  const wire::IncidentEvent& change = event.incident();
-  if (change.ends_detector_hold() && holds_.contains(change.incident_id())) {
+void DetectorHolds::apply_register(const std::string& key, const TargetEntry* entry) {
+  if (entry == nullptr) {
+    const auto deleted = holds_by_register_.extract(key);
+    const auto hold = deleted ? holds_.find(deleted.mapped()) : holds_.end();
     // A hold whose flood this replica has heard of ends by its own timeout.
-    std::vector<Hold>& holds = holds_.at(change.incident_id());
-    std::erase_if(holds, [&](const Hold& hold) {
-      const auto is_same = [&](const wire::TrafficFilter& flood) {
-        return from_wire(flood) == hold.flood;
-      };
-      return hold.detector_name.empty() &&
-             (change.ended_floods().empty() || std::ranges::any_of(change.ended_floods(), is_same));
-    });
-    if (holds.empty()) holds_.erase(change.incident_id());
+    if (hold != holds_.end() && hold->second.detector_name.empty()) holds_.erase(hold);
+    return;
   }
-  const Duration age = clock_.wall_now() - from_unix_ms(event.unix_ms());
-  const auto& ages_ms = change.closed().held_flood_ages_ms();
-  for (int index = 0; index < change.closed().held_floods_size(); ++index) {
-    const Result<TrafficFilter> flood = from_wire(change.closed().held_floods(index));
-    if (!flood) continue;
-    const HoldKey key{change.incident_id(), *flood};
-    if (end_times_.contains(key)) continue;
-    // An event has no order time until it is stored.
-    const uint64_t time_us =
-        event.logical_time() == 0 ? event.unix_ms() * 1000 : get_order_time_us(event);
-    Hold& hold =
-        find_or_add_hold(key, time_us, 1ms * (index < ages_ms.size() ? ages_ms[index] : 0));
-    // A learned close only estimates the time and the floods of the original one.
-    if (change.closed().is_learned() && hold.is_shared) continue;
-    hold.close_time_us = time_us;
-    if (change.closed().is_learned() || age > kDetectorSilenceTimeout) continue;
-    hold.is_shared = true;
+  has_unchecked_change_ = true;
+  if (!entry->value.has_flood_silence()) return;
+  const wire::TargetRegister::Silence& silence = entry->value.flood_silence();
+  const HoldKey& hold_key = holds_by_register_[key] = {entry->target.filter, silence.incident_id()};
+  if (end_times_.contains(hold_key)) return;
+  Hold& hold =
+      holds_.try_emplace(hold_key, Hold{.report_time = clock_.now() - 1ms * silence.flood_age_ms()})
+          .first->second;
+  if (silence.is_estimated() && hold.is_shared) return;
+  hold.close_time_us = entry->version.time_us;
+  if (silence.is_estimated() ||
+      clock_.wall_now() - from_unix_ms(silence.unix_ms()) > kDetectorSilenceTimeout) {
+    return;
+  }
+  hold.is_shared = true;
+  unsent_keys_.insert(hold_key);
+}
+
+void DetectorHolds::update_holds() {
+  end_alerted_silences();
+  if (!store_.is_catching_up()) remove_expired_holds();
+  send_changed_holds();
+}
+
+void DetectorHolds::end_alerted_silences() {
+  if (!std::exchange(has_unchecked_change_, false)) return;
+  std::erase_if(holds_, [&](const auto& element) {
+    const auto& [key, hold] = element;
+    if (!targets_.has_external_alert_after(key.first.destination, hold.close_time_us)) return false;
+    end_times_[key] = clock_.now();
     unsent_keys_.insert(key);
+    return true;
+  });
+  std::vector<std::string> ended_keys;
+  for (const TargetEntry* silence : targets_.list_all(RegisterKind::kSilence)) {
+    if (targets_.has_external_alert_after(silence->target.filter.destination,
+                                          silence->version.time_us)) {
+      ended_keys.push_back(silence->key);
+    }
   }
-  if (!change.has_opened() || change.opened().is_aggregate() || is_detector(event.actor())) return;
-  const Result<TrafficFilter> filter = from_wire(change.opened().filter());
-  const uint64_t alert_time_us = change.opened().has_succession()
-                                     ? change.opened().succession().alert_time_us()
-                                     : get_order_time_us(event);
-  for (auto& [id, holds] : holds_) {
-    std::erase_if(holds, [&, &id = id](const Hold& hold) {
-      const bool is_ended = filter && filter->destination.overlaps(hold.flood.destination) &&
-                            alert_time_us > hold.close_time_us;
-      if (is_ended && age < kDisconnectedDetectorTimeout) {
-        end_times_[{id, hold.flood}] = clock_.now();
-        unsent_keys_.emplace(id, hold.flood);
-      }
-      return is_ended;
-    });
+  for (const std::string& key : ended_keys) store_.delete_target_register(key);
+}
+
+void DetectorHolds::remove_expired_holds() {
+  const TimePoint now = clock_.now();
+  std::erase_if(end_times_, [&](const auto& element) {
+    return now - element.second > kDisconnectedDetectorTimeout;
+  });
+  std::set<HoldKey> expired;
+  for (auto& [key, hold] : holds_) {
+    if (!is_detector_connected(hold.detector_name)) hold.silence_start_time = now;
+    if (now - hold.silence_start_time > kDetectorSilenceTimeout ||
+        now - hold.report_time > kDisconnectedDetectorTimeout) {
+      expired.insert(key);
+    }
+  }
+  if (expired.empty()) return;
+  for (const auto& [register_key, key] : std::map(holds_by_register_)) {
+    if (expired.contains(key)) store_.delete_target_register(register_key);
+  }
+  std::map<std::string, wire::IncidentEvent> events;
+  for (const HoldKey& key : expired) {
+    holds_.erase(key);
+    *events[key.second].add_ended_floods() = to_wire(key.first);
+  }
+  for (auto& [id, event] : events) {
+    event.set_incident_id(id);
+    event.set_ends_detector_hold(true);
+    store_.append_event(std::move(event), kSystemActor);
   }
 }
 
@@ -178,17 +192,14 @@ wire::Envelope DetectorHolds::encode_holds(
   const auto add_hold = [&](const HoldKey& key, uint64_t close_time_us, Duration silence) {
     if (!is_selected(key)) return;
     wire::DetectorHold& hold = *message.add_holds();
-    hold.set_incident_id(key.first);
-    *hold.mutable_flood() = to_wire(key.second);
+    *hold.mutable_flood() = to_wire(key.first);
+    hold.set_incident_id(key.second);
     hold.set_close_time_us(close_time_us);
     hold.set_silence_ms(to_milliseconds(silence));
     hold.set_is_ended(end_times_.contains(key));
   };
-  for (const auto& [id, holds] : holds_) {
-    for (const Hold& hold : holds) {
-      if (hold.is_shared)
-        add_hold({id, hold.flood}, hold.close_time_us, clock_.now() - hold.silence_start_time);
-    }
+  for (const auto& [key, hold] : holds_) {
+    if (hold.is_shared) add_hold(key, hold.close_time_us, clock_.now() - hold.silence_start_time);
   }
   for (const auto& [key, time] : end_times_) add_hold(key, 0, 0s);
   return envelope;
@@ -214,53 +225,75 @@ void DetectorHolds::add_reported_holds(const Alert& alert) {
   for (const wire::DetectorHold& message : alert.holds) {
     const Result<TrafficFilter> flood = from_wire(message.flood());
     if (!flood || !validate_name(message.incident_id())) continue;
-    const HoldKey key{message.incident_id(), *flood};
+    const HoldKey key{*flood, message.incident_id()};
     if (message.is_ended()) {
-      end_hold(key);
+      end_times_[key] = clock_.now();
+      holds_.erase(key);
     } else if (!end_times_.contains(key)) {
-      find_or_add_hold(key, message.close_time_us()).is_shared = true;
+      const auto [hold, is_new] =
+          holds_.try_emplace(key, Hold{message.close_time_us(), clock_.now()});
+      hold->second.is_shared = true;
+      has_unchecked_change_ |= is_new;
     }
   }
 }
 
 bool DetectorHolds::is_held(const FloodReport& report) const {
   std::set<TrafficFilter> floods;
-  for (const auto& [id, holds] : holds_) {
-    for (const Hold& hold : holds) {
-      if (report.includes_flood(hold.flood)) floods.insert(hold.flood);
-    }
+  for (const HoldKey& key : holds_ | std::views::keys) {
+    if (report.includes_flood(key.first)) floods.insert(key.first);
   }
   return report.consists_of(floods);
 }
 
-const std::string* DetectorHolds::extend_matching_hold(const Alert& alert) {
-  add_reported_holds(alert);
-  const FloodReport report = make_report(alert);
-  if (!is_held(report)) return nullptr;
-  const std::string* closed_id = nullptr;
-  for (auto& [id, holds] : holds_) {
-    for (Hold& hold : holds) {
-      if (!report.may_include_flood(hold.flood)) continue;
-      hold.silence_start_time = hold.report_time = clock_.now();
-      hold.detector_name = alert.actor;
-      if (report.includes_flood(hold.flood)) closed_id = &id;
+const TargetEntry* DetectorHolds::find_timed_silence(const FloodReport& report,
+                                                     WallTime time) const {
+  for (const TargetEntry* silence :
+       targets_.list_enclosing(RegisterKind::kSilence, report.filter.destination)) {
+    const TrafficFilter& filter = silence->target.filter;
+    if (silence->value.has_timed_silence() &&
+        time < get_silence_end_time(silence->value.timed_silence()) &&
+        (filter.vector == wire::VECTOR_ANY || report.consists_of({filter}))) {
+      return silence;
     }
+  }
+  return nullptr;
+}
+
+std::optional<std::string> DetectorHolds::extend_matching_hold(const Alert& alert) {
+  add_reported_holds(alert);
+  end_alerted_silences();
+  const FloodReport report = make_report(alert);
+  std::optional<std::string> closed_id;
+  if (const TargetEntry* silence = find_timed_silence(report, clock_.wall_now()))
+    closed_id = silence->value.timed_silence().incident_id();
+  if (!is_held(report)) return closed_id;
+  for (auto& [key, hold] : holds_) {
+    if (!report.may_include_flood(key.first)) continue;
+    hold.silence_start_time = hold.report_time = clock_.now();
+    hold.detector_name = alert.actor;
+    if (report.includes_flood(key.first)) closed_id = key.second;
   }
   return closed_id;
 }
 
 bool DetectorHolds::forbids_record(const IncidentRecord& record) const {
+  if (!is_detector(record.alert->value.actor)) return false;
   const FloodReport report = make_report(record.alert->value);
-  if (!is_detector(record.alert->value.actor) || !record.repeated_alerts.empty() ||
-      !record.link_overrides.empty() || record.tolerated_rate || !is_held(report)) {
+  const auto follows_hold = [&](const auto& element) {
+    const Duration delay = record.opened_at - from_unix_ms(element.second.close_time_us / 1000);
+    return report.includes_flood(element.first.first) && delay > 0s &&
+           delay < kDetectorSilenceTimeout;
+  };
+  const TargetEntry* silence = find_timed_silence(report, record.opened_at);
+  if ((silence == nullptr || silence->version > record.alert->version) &&
+      (std::ranges::none_of(holds_, follows_hold) || !is_held(report))) {
     return false;
   }
-  const auto forbids = [&](const Hold& hold) {
-    const Duration delay = record.opened_at - from_unix_ms(hold.close_time_us / 1000);
-    return report.includes_flood(hold.flood) && delay > 0s && delay < kDetectorSilenceTimeout;
-  };
-  return std::ranges::any_of(
-      holds_, [&](const auto& element) { return std::ranges::any_of(element.second, forbids); });
+  const IncidentCatalog& catalog = store_.get_catalog();
+  return !targets_.has_external_alert_after(record.filter.destination,
+                                            record.alert->version.time_us) &&
+         !catalog.has_own_override(record) && !catalog.has_own_update(record);
 }
 
 bool DetectorHolds::is_detector_connected(const std::string& name) const {
@@ -270,31 +303,6 @@ bool DetectorHolds::is_detector_connected(const std::string& name) const {
     const auto status = transport_.get_peer_status(get_probe_node(link));
     return status && status->is_responsive;
   });
-}
-
-std::vector<wire::IncidentEvent> DetectorHolds::remove_ended_holds() {
-  std::erase_if(end_times_, [&](const auto& element) {
-    return clock_.now() - element.second > kDisconnectedDetectorTimeout;
-  });
-  std::vector<wire::IncidentEvent> changes;
-  for (auto& [id, holds] : holds_) {
-    for (Hold& hold : holds) {
-      if (!is_detector_connected(hold.detector_name)) hold.silence_start_time = clock_.now();
-    }
-    wire::IncidentEvent change;
-    std::erase_if(holds, [&](const Hold& hold) {
-      const bool has_ended = clock_.now() - hold.silence_start_time > kDetectorSilenceTimeout ||
-                             clock_.now() - hold.report_time > kDisconnectedDetectorTimeout;
-      if (has_ended) *change.add_ended_floods() = to_wire(hold.flood);
-      return has_ended;
-    });
-    if (!holds.empty() && change.ended_floods().empty()) continue;
-    change.set_incident_id(id);
-    change.set_ends_detector_hold(true);
-    changes.push_back(std::move(change));
-  }
-  std::erase_if(holds_, [](const auto& element) { return element.second.empty(); });
-  return changes;
 }
 
 }  // namespace bifrost

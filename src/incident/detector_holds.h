@@ -1,59 +1,66 @@
-// An operator's close of a flooded incident holds against the built-in detector, which reports the
-// flood again every few seconds, until that flood has ended or someone else alerts again. The
-// holds come from the event log, and from the probes, which pass them on between the replicas.
+// An operator's close silences the built-in detector, which reports a flood again every few
+// seconds: for the close's `silence_s`, and until the floods of the incident have ended. An alert
+// from another source ends both. The probes pass the holds on to replicas that lack their
+// registers.
 #pragma once
 
 #include <map>
 #include <string>
 #include <vector>
 
-#include "catalog/incident_catalog.h"
-#include "common/clock.h"
 #include "common/transport.h"
 #include "incident/incident_replica.h"
+#include "incident/incident_store.h"
 #include "packet/flood_report.h"
-#include "proto/event.pb.h"
 #include "trace/probe_client.h"
 
 namespace bifrost {
 
+inline WallTime get_silence_end_time(const wire::TargetRegister::Silence& timed_silence) {
+  return from_unix_ms(timed_silence.unix_ms()) + 1s * timed_silence.duration_s();
+}
+
 class DetectorHolds {
  public:
   // The references must outlive the holds.
-  DetectorHolds(const Clock& clock, Transport& transport, const ProbeClient& probes);
+  DetectorHolds(const Clock& clock, Transport& transport, const ProbeClient& probes,
+                IncidentStore& store);
 
   // Adds the floods of `target` that may still last to the held ones of `closed`. `replica` may be
   // null.
   void add_held_floods(const IncidentRecord& target, const IncidentReplica* replica,
                        wire::IncidentEvent::Closed& closed) const;
-  void apply_event(const wire::Event& event);
-  // Returns the closed incident whose flood a detector's `alert` reports, or null.
-  // Adds the holds that `alert` carries, and extends the matching ones.
-  const std::string* extend_matching_hold(const Alert& alert);
-  // True if only the detector opened `record`, at a replica that lacked a hold against it.
+  // `entry` is null for a deleted register.
+  void apply_register(const std::string& key, const TargetEntry* entry);
+  // Returns the closed incident that silences a detector's `alert`. Adds the holds that `alert`
+  // carries, and extends the matching ones.
+  std::optional<std::string> extend_matching_hold(const Alert& alert);
+  // True if only the detector opened `record`, at a replica that lacked a silence against it.
   bool forbids_record(const IncidentRecord& record) const;
-  // Removes the holds whose floods have ended. Returns the changes that the caller must store.
-  std::vector<wire::IncidentEvent> remove_ended_holds();
-  void send_changed_holds();
+  // Call periodically. Removes the silences that have ended, and tells the probes.
+  void update_holds();
   bool is_empty() const { return holds_.empty(); }
 
  private:
+  // One closed flood. Its timeout runs on this process's clock.
   struct Hold {
-    TrafficFilter flood;
     uint64_t close_time_us = 0;
     TimePoint report_time;
     TimePoint silence_start_time = report_time;  // While its detector was connected.
     std::string detector_name;  // The actor of the latest report; empty before the first.
     bool is_shared = false;     // False if it may have ended without this replica's knowledge.
   };
-  using HoldKey = std::pair<std::string, TrafficFilter>;  // The incident's id and the flood.
+  using HoldKey = std::pair<TrafficFilter, std::string>;  // The flood and the incident's id.
 
-  Hold& find_or_add_hold(const HoldKey& key, uint64_t close_time_us, Duration flood_age = 0s);
   void add_reported_holds(const Alert& alert);
-  void end_hold(const HoldKey& key);
+  void end_alerted_silences();
+  void remove_expired_holds();
+  void send_changed_holds();
   wire::Envelope encode_holds(const std::function<bool(const HoldKey&)>& is_selected) const;
   NodeId get_probe_node(const Link& link) const;
   bool is_held(const FloodReport& report) const;
+  // Returns the timed silence that applies to `report` at `time`, or null.
+  const TargetEntry* find_timed_silence(const FloodReport& report, WallTime time) const;
   // Without a name, any detector counts.
   bool is_detector_connected(const std::string& name) const;
 
@@ -61,9 +68,13 @@ class DetectorHolds {
   const TimePoint start_time_ = clock_.now();
   Transport& transport_;
   const ProbeClient& probes_;
-  std::map<std::string, std::vector<Hold>> holds_;  // By incident id.
+  IncidentStore& store_;
+  const TargetTable& targets_ = store_.get_catalog().get_target_table();
+  std::map<HoldKey, Hold> holds_;
+  std::map<std::string, HoldKey> holds_by_register_;  // By the key of a `flood_silence`.
   std::map<HoldKey, TimePoint> end_times_;  // Of the holds that an alert has ended recently.
   std::set<HoldKey> unsent_keys_;
+  bool has_unchecked_change_ = false;  // An alert may be newer than a silence.
 };
 
 }  // namespace bifrost

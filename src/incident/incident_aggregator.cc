@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "incident/leasing/status_cause.h"
 #include "packet/filter_inclusion.h"
 
 namespace bifrost {
@@ -19,12 +20,6 @@ constexpr Duration kMinAggregateLifetime = 60s;
 
 bool lacks_capacity(const wire::IncidentFindings::Lease& lease) {
   return lease.status().refusal() == wire::REFUSAL_CAPACITY;
-}
-
-// Only these refusals by policy may spare a longer prefix. Release 0.4.0 has no code for them.
-bool refuses_destination(const wire::IncidentFindings::Lease& lease) {
-  return lease.status().refusal() == wire::REFUSAL_POLICY &&
-         lease.status().detail().starts_with("destination ");
 }
 
 }  // namespace
@@ -202,7 +197,7 @@ void IncidentAggregator::split_aggregate(const IncidentRecord& aggregate,
   for (const Prefix& host : dominant_hosts) {
     const TrafficFilter filter = replace_destination(aggregate.filter, host);
     const auto covers_host = [&](const IncidentRecord* target) {
-      return !target->sole_member && target->covers_filter(filter) &&
+      return !target->sole_member && target->covers_traffic(filter) &&
              target->filter.destination.length > aggregate.filter.destination.length;
     };
     if (!host_ids.contains(host) && has_free_target() && is_allowed(host) &&
@@ -241,14 +236,10 @@ std::vector<wire::IncidentEvent> IncidentAggregator::find_retirements() const {
     if (replica == nullptr || replica->get_driver() == nullptr) continue;
     const Prefix& prefix = aggregate->filter.destination;
     const auto& leases = replica->get_reported_findings().limits();
-    // Release 0.4.0 does not say what was revoked. A revocation that rejects the first orders was
-    // made for a part of the prefix.
-    const bool is_new = aggregate->is_newer_than(kMinAggregateLifetime, clock_) &&
-                        clock_.now() - replica->get_driver_start_time() < kAggregateSettleTime;
-    const auto is_refusal = [&](const wire::IncidentFindings::Lease& lease) {
-      const wire::LeaseStatus& status = lease.status();
-      if (status.has_is_partly_revoked()) return status.is_partly_revoked();
-      return refuses_destination(lease) || (is_new && status.state() == wire::LEASE_STATE_REVOKED);
+    // Only these refusals may spare a longer prefix.
+    const auto is_refusal = [](const wire::IncidentFindings::Lease& lease) {
+      return lease.status().is_partly_revoked() ||
+             decode_status_cause(lease.status()) == wire::CAUSE_DESTINATION_REFUSED;
     };
     // The smaller aggregates take over, unless they are refused in turn.
     const auto refusal = target->filter.destination == prefix
@@ -265,7 +256,7 @@ std::vector<wire::IncidentEvent> IncidentAggregator::find_retirements() const {
 bool IncidentAggregator::is_obsolete(const IncidentRecord& target,
                                      const IncidentReplica& replica) const {
   const auto is_covered = [&](const IncidentRecord* other) {
-    return !other->sole_member && target.covers_filter(other->filter);
+    return !other->sole_member && target.covers_traffic(other->filter);
   };
   if (target.sole_member && std::ranges::count_if(catalog_.get_targets(), is_covered) < 2) {
     return true;
@@ -281,7 +272,7 @@ bool IncidentAggregator::is_obsolete(const IncidentRecord& target,
     return true;
   }
   // Its hosts are other incidents, which would not get its overrides.
-  if (target.sole_member && !target.link_overrides.empty()) return false;
+  if (target.sole_member && catalog_.has_own_override(target)) return false;
   if (replica.get_driver()->get_aggregate_scope().is_superseded()) return true;
   return replica.has_healthy_driver() && supervisor_.is_idle(target) &&
          clock_.now() - replica.get_driver_start_time() > kMinAggregateLifetime;

@@ -84,11 +84,6 @@ void IncidentReplica::update_role(IncidentSettings settings, bool takes_preceden
   const TimePoint now = loop_.now();
   const bool was_frozen = now - std::exchange(update_time_, now) > kReportTimeout / 2;
   if (was_frozen) earliest_takeover_time_ = now + kResumeSettleTime;
-  // Any unresponsive replica may have closed a duplicate, also before this process started.
-  if (stored_alert_time_ && replicas_.has_unresponsive_replica()) {
-    settings.latest_alert_time = std::min(settings.latest_alert_time.value_or(now),
-                                          std::max(*stored_alert_time_, alert_time_));
-  }
   if (driver_) {
     driver_->update_settings(std::move(settings));
   } else if (takes_precedence || is_takeover_due()) {
@@ -134,18 +129,6 @@ bool IncidentReplica::has_healthy_remote_driver() const {
                                                    loop_.now() - kFailedTakeoverBackoff;
   return !driver_ && !report_.is_impaired() && !is_outpaced && has_recent_report() &&
          is_driver_responsive();
-}
-
-// Verdicts and overrides came with the same release.
-bool IncidentReplica::has_driver_without_overrides() const {
-  const wire::IncidentFindings& findings = report_.findings();
-  const auto lacks_verdict = [](const auto* entries) {
-    return !entries->empty() && entries->Get(0).verdict() == wire::VERDICT_UNSPECIFIED;
-  };
-  return has_legacy_driver() &&
-         std::ranges::any_of(std::array{&findings.ingress(), &findings.reentries(),
-                                        &findings.boundaries(), &findings.minor_entries()},
-                             lacks_verdict);
 }
 
 bool IncidentReplica::is_takeover_due() {
@@ -200,6 +183,7 @@ void IncidentReplica::start_driving(IncidentSettings settings) {
                                              callbacks_);
   driver_->inherit_findings(report_.findings(), decode_unreached(report_.unreached()),
                             report_time_);
+  driver_->inherit_nonces(report_.nonces(), report_time_);
   if (auto normal = decode_held_profile(profile_)) driver_->inherit_profile(std::move(*normal));
   send_report();
 }

@@ -41,8 +41,6 @@ class IncidentReplica {
   // Records that `asn` has withdrawn the leases of `incident_id` after the incident was closed.
   void mark_limits_withdrawn(const std::string& incident_id, Asn asn);
   void record_alert(Duration age = 0s) { alert_time_ = std::max(alert_time_, loop_.now() - age); }
-  // An upper bound for the alerts in the history, which record_alert() may have missed.
-  void set_stored_alert_time(std::optional<TimePoint> time) { stored_alert_time_ = time; }
   // This process opened the incident while another replica may have held a duplicate, and has
   // received all of its alerts since.
   void set_unshared_opening(bool is_unshared) { has_unshared_opening_ = is_unshared; }
@@ -56,12 +54,6 @@ class IncidentReplica {
   bool has_healthy_driver() const {
     return has_recent_report() && report_.has_completed_round() && !report_.is_impaired();
   }
-  // True if a healthy replica of release 0.4.0 drives it, and with it all of its merged records.
-  bool has_legacy_driver() const {
-    return has_healthy_remote_driver() && !report_.supports_targets();
-  }
-  // True if a healthy replica of a release before 0.4.0 drives it.
-  bool has_driver_without_overrides() const;
   bool has_known_driver() const { return !driver_name_.empty(); }
   // True if a healthy replica reports that it drives this incident with `filter`.
   bool is_driven_remotely(const TrafficFilter& filter) const;
@@ -123,7 +115,6 @@ class IncidentReplica {
   TimePoint driver_start_time_;
   bool has_replaced_slow_driver_ = false;  // At `driver_start_time_`.
   TimePoint alert_time_ = TimePoint::min();
-  std::optional<TimePoint> stored_alert_time_;
   TimePoint flood_time_ = TimePoint::min();
   TimePoint lease_time_ = TimePoint::min();
   TimePoint activity_time_ = report_time_;

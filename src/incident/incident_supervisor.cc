@@ -8,6 +8,7 @@
 #include "incident/findings/merged_findings.h"
 #include "incident/findings/stored_findings.h"
 #include "lease/lease.h"
+#include "packet/filter_algebra.h"
 #include "packet/filter_inclusion.h"
 
 namespace bifrost {
@@ -29,14 +30,6 @@ constexpr Duration kMinIdleDuration = 40s;
 constexpr Duration kNewAggregateAge = 4s;
 // Time for the hosts' drivers to order their rules at the members that accepted their aggregate.
 constexpr Duration kHandoverDuration = 10s;
-
-// The hosts of an aggregate with a sole member are other incidents, which lack these settings.
-bool has_operator_settings(const IncidentRecord& aggregate) {
-  return aggregate.tolerated_rate ||
-         std::ranges::any_of(aggregate.link_overrides | std::views::values, [](const auto& choice) {
-           return choice.value.mode() != LinkOverride::MODE_AUTOMATIC;
-         });
-}
 
 }  // namespace
 
@@ -74,10 +67,6 @@ void IncidentSupervisor::update_replicas() {
   remove_unused_replicas();
   for (const IncidentRecord* incident : std::vector(catalog_.get_targets())) {
     IncidentReplica& replica = get_replica(incident->id);
-    if (is_served_by_legacy_driver(*incident)) {
-      replica.stop_driving();
-      continue;
-    }
     if (replica.has_completed_round() && is_isolated(incident->id)) {
       reconnection_deadline_ = loop_.now() + kReplicaSettleTime;
     }
@@ -91,11 +80,9 @@ void IncidentSupervisor::update_replicas() {
   }
 }
 
-// Two drivers would order and withdraw the same lease in turn.
-bool IncidentSupervisor::is_served_by_legacy_driver(const IncidentRecord& target) const {
-  const IncidentRecord* primary = catalog_.find_primary(target.id);
-  const IncidentReplica* replica = find_replica(primary->id);
-  return primary != &target && replica != nullptr && replica->has_legacy_driver();
+// The hosts of an aggregate with a sole member are other incidents, which lack these settings.
+bool IncidentSupervisor::has_operator_settings(const IncidentRecord& aggregate) const {
+  return catalog_.has_own_update(aggregate) || catalog_.has_own_override(aggregate);
 }
 
 // An alert that waited at a frozen replica may outrank the duplicate that has done all the work.
@@ -146,7 +133,7 @@ void IncidentSupervisor::remove_unused_replicas() {
     // A record that another target serves keeps its named entries.
     if (!primary->closure) return !has_named_entry(replica->get_reported_findings());
     return primary->id != id || (listed.size() == kMaxListedClosedIncidents &&
-                                 primary->closure->order < listed.back()->closure->order);
+                                 primary->closure->version < listed.back()->closure->version);
   });
   std::erase_if(retirement_times_, [&](const auto& element) {
     const IncidentReplica* replica = find_replica(element.first);
@@ -171,7 +158,6 @@ void IncidentSupervisor::drain_retired_driver(const IncidentRecord& record,
 // A sender repeats its alert here when another replica acknowledges slowly. A second first round
 // would double the incident's load just when the alliance is slow.
 void IncidentSupervisor::start_driving(const IncidentRecord& incident) {
-  if (is_served_by_legacy_driver(incident)) return;
   const auto original = std::ranges::find_if(replicas_, [&](const auto& element) {
     const auto& [id, replica] = element;
     return catalog_.find_primary(id) == nullptr && replica->is_driven_remotely(incident.filter);
@@ -189,9 +175,8 @@ std::optional<TimePoint> IncidentSupervisor::find_latest_alert_time(
   // The stored refusal shows the same after a restart.
   if (incident.is_refused && catalog_.get_served_ids(incident).empty()) {
     WallTime time = incident.opened_at;
-    for (const auto& repeat : incident.repeated_alerts | std::views::values) {
-      time = std::max(time, repeat.value.time);
-    }
+    if (const TargetEntry* alert = catalog_.find_latest_alert(incident))
+      time = std::max(time, from_unix_ms(alert->value.alert().unix_ms()));
     const Duration age = std::max<Duration>(loop_.wall_now() - time - kMaxClockSkew, 0s);
     return std::max(loop_.now() - age, replica ? replica->get_alert_time() : TimePoint::min());
   }
@@ -209,14 +194,14 @@ std::optional<TimePoint> IncidentSupervisor::find_latest_alert_time(
   return time;
 }
 
-void IncidentSupervisor::withdraw_limits(const wire::Event& closing_event,
+void IncidentSupervisor::withdraw_limits(const IncidentRecord& closed_record,
                                          std::optional<TimePoint> operator_close_time) {
-  const std::string& id = closing_event.incident().incident_id();
-  const auto& merged_ids = closing_event.incident().closed().merged_incident_ids();
+  const std::string& id = closed_record.id;
+  const std::set<std::string>& merged_ids = closed_record.closed_merged_ids;
   const auto replica = replicas_.find(id);
-  // An old event is being replayed from the disk or from another replica.
+  // An old close is being loaded from the disk or from another replica.
   if (replica == replicas_.end() &&
-      loop_.wall_now() - from_unix_ms(closing_event.unix_ms()) > kMaxRuleLifetime) {
+      loop_.wall_now() - closed_record.closure->value.time > kMaxRuleLifetime) {
     return;
   }
   std::optional<TimedFilter> operator_close;
@@ -323,8 +308,7 @@ void IncidentSupervisor::fill_view(const IncidentRecord& primary, IncidentView& 
     TargetView& part = parts.emplace_back();
     if (replica != nullptr) replica->fill_view(part.view, includes_history);
     add_stored_findings(*record, part.view);
-    part.is_current =
-        catalog_.find_target(record->id) == record && !is_served_by_legacy_driver(*record);
+    part.is_current = catalog_.find_target(record->id) == record;
   }
   merge_target_views(parts, is_target, view);
 }
@@ -364,10 +348,10 @@ std::vector<wire::IncidentFindings::Lease> IncidentSupervisor::list_enclosing_ru
   const Prefix& destination = target.filter.destination;
   std::vector<wire::IncidentFindings::Lease> leases;
   for (const IncidentRecord* wider : catalog_.get_prefix_targets()) {
-    if (wider->filter.destination == destination || !wider->covers_filter(target.filter)) continue;
+    if (wider->filter.destination == destination || !wider->covers_traffic(target.filter)) continue;
     for (auto& lease : list_prefix_rules(*wider)) {
       const std::optional<LimitKey> key = parse_limit_key(lease);
-      if (key && may_overlap(target.filter, key->rule)) leases.push_back(std::move(lease));
+      if (key && intersects(target.filter, key->rule)) leases.push_back(std::move(lease));
     }
   }
   return leases;
@@ -390,9 +374,9 @@ std::vector<Prefix> IncidentSupervisor::list_hosts(const IncidentRecord& target)
   std::vector<Prefix> hosts;
   // An operator's rate is for the whole prefix, so host rules would multiply it.
   if (!target.is_aggregate || target.is_retired || target.is_newer_than(kNewAggregateAge, loop_) ||
-      (target.sole_member
-           ? has_operator_settings(target)
-           : target.tolerated_rate || catalog_.get_targets().size() >= kMaxTargetCountForMerge)) {
+      (target.sole_member ? has_operator_settings(target)
+                          : catalog_.has_own_update(target) ||
+                                catalog_.get_targets().size() >= kMaxTargetCountForMerge)) {
     return hosts;
   }
   const auto floods_sole_member = [&](const IncidentRecord& host) {
@@ -406,7 +390,7 @@ std::vector<Prefix> IncidentSupervisor::list_hosts(const IncidentRecord& target)
   for (const IncidentRecord* record : catalog_.get_open_records()) {
     const Prefix& host = record->filter.destination;
     if (!record->is_aggregate && !record->is_retired && host != target.filter.destination &&
-        target.covers_filter(record->filter) && (hosts.empty() || hosts.back() != host) &&
+        target.covers_traffic(record->filter) && (hosts.empty() || hosts.back() != host) &&
         (target.sole_member ? floods_sole_member(*record)
                             : record->filter == replace_destination(target.filter, host))) {
       hosts.push_back(host);
@@ -434,17 +418,18 @@ IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incide
   std::map<Vector, std::string> legacy_vector_ids;
   for (const std::string& id : served_ids) {
     const IncidentRecord& record = *catalog_.find_record(id);
-    if (record.has_parent) legacy_vector_ids.emplace(record.filter.vector, id);
+    if (!record.parent_id.empty()) legacy_vector_ids.emplace(record.filter.vector, id);
   }
+  ToleratedRates rates = catalog_.get_tolerated_rates(incident);
   return {.id = incident.id,
           .filter = incident.filter,
           .merged_ids = std::move(served_ids),
           .overlapping_ids = catalog_.get_overlapping_ids(incident),
           .legacy_vector_ids = std::move(legacy_vector_ids),
           .observed_rate = incident.alert->value.observed_rate,
-          .tolerated_rate = catalog_.get_tolerated_rate(incident),
-          .min_automatic_rate = catalog_.get_min_automatic_rate(incident),
-          .vector_rates = catalog_.get_vector_rates(incident),
+          .tolerated_rate = rates.rate,
+          .min_automatic_rate = rates.min_automatic_rate,
+          .vector_rates = std::move(rates.vector_rates),
           .latest_alert_time = find_latest_alert_time(incident),
           .link_overrides = catalog_.get_target_overrides(incident),
           .may_lack_override = log_.get_state() != HistoryState::kCurrent,

@@ -36,7 +36,7 @@ class IncidentSupervisor {
   // Starts to drive a target that this replica has just opened.
   void start_driving(const IncidentRecord& incident);
   // `operator_close_time` is present if this process accepted the close from an operator.
-  void withdraw_limits(const wire::Event& closing_event,
+  void withdraw_limits(const IncidentRecord& closed_record,
                        std::optional<TimePoint> operator_close_time);
 
   // True if there are other replicas, but none responds and nor does any node to the driver of
@@ -73,7 +73,7 @@ class IncidentSupervisor {
   void transfer_merged_drivers();
   void remove_unused_replicas();
   void drain_retired_driver(const IncidentRecord& record, IncidentReplica& replica);
-  bool is_served_by_legacy_driver(const IncidentRecord& target) const;
+  bool has_operator_settings(const IncidentRecord& aggregate) const;
 
   DriverEnvironment environment_;
   EventLoop& loop_;

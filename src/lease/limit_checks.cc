@@ -41,6 +41,11 @@ Result<> check_policy(const Lease& lease, const Link& link, const Policy& policy
   if (requester.max_rules == 0) {
     return make_input_error("the member hosts no limits for {}", lease.requester);
   }
+  return {};
+}
+
+Result<> check_destination(const Lease& lease, const Policy& policy) {
+  const RequesterPolicy& requester = policy.get_requester_policy(lease.requester);
   const Prefix& destination = lease.match.filter.destination;
   const int min_length = destination.address.is_ipv6 ? requester.min_ipv6_prefix_length
                                                      : requester.min_ipv4_prefix_length;
@@ -80,6 +85,11 @@ std::optional<wire::LeaseStatus> check_limit(const Lease& lease, const Roster& r
   }
   if (const Result<> result = check_policy(lease, *link, policy); !result) {
     return make_refusal(lease, wire::REFUSAL_POLICY, result.error().message);
+  }
+  if (const Result<> result = check_destination(lease, policy); !result) {
+    wire::LeaseStatus refusal = make_refusal(lease, wire::REFUSAL_POLICY, result.error().message);
+    refusal.set_cause(wire::CAUSE_DESTINATION_REFUSED);
+    return refusal;
   }
   return std::nullopt;
 }

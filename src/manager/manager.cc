@@ -1,5 +1,6 @@
 #include "manager/manager.h"
 
+#include "common/request_version.h"
 #include "manager/ignored_alerts.h"
 
 namespace bifrost {
@@ -42,15 +43,12 @@ Manager::Manager(const ManagerEnvironment& environment, std::vector<Link> links,
                      probes_.get_links()),
       traces_(environment.loop, requester_, capture_clock_, environment.roster,
               environment.transport.get_local_node().asn),
-      incidents_(environment.loop, environment.transport, log_, environment.roster, requester_,
-                 probes_,
-                 {[this] {
-                    const std::vector<EnforcerView> enforcers = orders_.list_enforcers();
-                    return !enforcers.empty() &&
-                           std::ranges::all_of(enforcers, &EnforcerView::is_connected);
-                  },
-                  std::bind_front(&OrderService::is_closed, &orders_),
-                  std::bind_front(&OrderService::has_close_after, &orders_)}) {
+      incidents_(environment.loop, environment.transport, registers_, log_, environment.roster,
+                 requester_, probes_, [this] {
+                   const std::vector<EnforcerView> enforcers = orders_.list_enforcers();
+                   return !enforcers.empty() &&
+                          std::ranges::all_of(enforcers, &EnforcerView::is_connected);
+                 }) {
   delegation_.set_handler(wire::Request::kQuery,
                           [this](const IncomingRequest& request, ReplyFunction reply) {
                             request.request->query().sampled_links().empty()
@@ -110,7 +108,9 @@ void Manager::handle_flood_alert(const LinkId& link, const wire::FloodAlert& mes
   alert.holds.assign(message.holds().begin(), message.holds().end());
   const auto probe = get_transport().get_peer_status(
       {get_transport().get_local_node().asn, Role::kProbe, link.value});
-  if (probe && message.has_time_ns()) alert.arrival_time = probe->to_local_time(message.time_ns());
+  if (probe && message.has_time_ns())
+    alert.version = get_delayed_version(get_loop(), probe->to_local_time(message.time_ns()));
+  if (message.observed_bps() > 0) alert.observed_bit_rate = BitRate{message.observed_bps()};
   incidents_.submit_alert(alert, [log_error](const Result<IncidentChange>& change) {
     if (!change) log_error(change.error());
   });

@@ -11,6 +11,7 @@ constexpr Duration kChangeTimeout = 3s;
 constexpr int kChangeAttemptCount = 120;
 constexpr Duration kTraceTimeout = 15s;
 constexpr Duration kRetryDelay = 250ms;
+constexpr Duration kMaxCopyDelay = 30s;
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kUploadInterval = 500ms;
 
@@ -98,6 +99,47 @@ void Clients::send_with_failover(Asn asn, size_t replica_number, const HttpReque
   });
 }
 
+void Clients::send_change(Asn asn, std::string_view client, size_t index,
+                          const HttpRequest& request, const ExchangeHandler& on_done) {
+  const size_t replica_number = draw_replica_number(client, index);
+  if (world_.get_random_stream(fmt::format("{} {} version", client, index))() % 2 == 0) {
+    return send_with_failover(asn, replica_number, request, kChangeTimeout, kChangeAttemptCount,
+                              on_done);
+  }
+  send_versioned_change(asn, replica_number, request, kChangeAttemptCount, on_done);
+}
+
+void Clients::send_versioned_change(Asn asn, size_t replica_number, HttpRequest request,
+                                    int attempt_count, const ExchangeHandler& on_done) {
+  const auto send_late_copy = [this, asn](const HttpRequest& copy) {
+    lab::Random& random = world_.get_random_stream("late copies");
+    world_.loop.post_after(
+        draw_duration(random, 0s, kMaxCopyDelay), [=, this, copy_replica_number = random()] {
+          send_request(asn, copy_replica_number, copy, kChangeTimeout, [](const Exchange&) {});
+        });
+  };
+  const auto handle_version = [=, this](const Exchange& read) mutable {
+    if (read.is_success()) {
+      request.headers["If-Match"] = read.body.at("etag");
+      return send_with_failover(asn, replica_number, request, kChangeTimeout, attempt_count,
+                                [=](const Exchange& exchange) {
+                                  if (exchange.is_success()) send_late_copy(request);
+                                  on_done(exchange);
+                                });
+    }
+    if (attempt_count == 1) return on_done(read);
+    ++pending_request_count_;
+    world_.loop.post_after(kRetryDelay, [=, this] {
+      --pending_request_count_;
+      send_versioned_change(asn, replica_number + 1, request, attempt_count - 1, on_done);
+    });
+  };
+  const bool is_alert = request.target == "/v1/incidents";
+  send_request(asn, replica_number,
+               {"GET", is_alert ? "/v1/version?consistency=local" : "/v1/version"}, kChangeTimeout,
+               handle_version);
+}
+
 void Clients::send_alert(size_t index) {
   const lab::AlertSpec& alert = scenario_.alerts[index];
   const auto handle_response = [this, index, &alert](const Exchange& exchange) {
@@ -113,9 +155,8 @@ void Clients::send_alert(size_t index) {
     }
     if (alert.close_s) world_.run_at(*alert.close_s, [this, index] { close_incident(index); });
   };
-  send_with_failover(alert.asn, draw_replica_number("alert", index),
-                     {"POST", "/v1/incidents", alert.request_body.dump()}, kChangeTimeout,
-                     kChangeAttemptCount, handle_response);
+  send_change(alert.asn, "alert", index, {"POST", "/v1/incidents", alert.request_body.dump()},
+              handle_response);
 }
 
 // Asks every replica, which exposes one that serves an old state.
@@ -158,23 +199,21 @@ void Clients::upload_samples(size_t index) {
 void Clients::send_override(size_t index, const lab::OverrideSpec& choice) {
   const lab::AlertSpec& alert = scenario_.alerts[index];
   const Json body = lab::encode_override(choice);
-  send_with_failover(alert.asn, draw_replica_number("override", index),
-                     {"POST", alerts_[index].incident_path + "/overrides", body.dump()},
-                     kChangeTimeout, kChangeAttemptCount,
-                     [this, &alert, body, sent_s = world_.get_time_s()](const Exchange& exchange) {
-                       world_.record_event(
-                           "override", exchange.describe({{"alert", alert.id}, {"request", body}}),
-                           sent_s);
-                     });
+  send_change(alert.asn, "override", index,
+              {"POST", alerts_[index].incident_path + "/overrides", body.dump()},
+              [this, &alert, body, sent_s = world_.get_time_s()](const Exchange& exchange) {
+                world_.record_event("override",
+                                    exchange.describe({{"alert", alert.id}, {"request", body}}),
+                                    sent_s);
+              });
 }
 
 void Clients::close_incident(size_t index) {
   const lab::AlertSpec& alert = scenario_.alerts[index];
-  send_with_failover(alert.asn, draw_replica_number("close", index),
-                     {"DELETE", alerts_[index].incident_path}, kChangeTimeout, kChangeAttemptCount,
-                     [this, &alert](const Exchange& exchange) {
-                       world_.record_event("close", exchange.describe({{"alert", alert.id}}));
-                     });
+  send_change(alert.asn, "close", index, {"DELETE", alerts_[index].incident_path},
+              [this, &alert](const Exchange& exchange) {
+                world_.record_event("close", exchange.describe({{"alert", alert.id}}));
+              });
 }
 
 void Clients::run_action(size_t index) {

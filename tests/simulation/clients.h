@@ -30,6 +30,12 @@ class Clients {
   // Tries successive replicas until one gives an answer other than busy.
   void send_with_failover(Asn asn, size_t replica_number, const HttpRequest& request,
                           Duration timeout, int attempt_count, const ExchangeHandler& on_done);
+  // Half of the changes read their version first. A proxy delivers each of those once more, long
+  // after its success, and that copy must change nothing.
+  void send_change(Asn asn, std::string_view client, size_t index, const HttpRequest& request,
+                   const ExchangeHandler& on_done);
+  void send_versioned_change(Asn asn, size_t replica_number, HttpRequest request, int attempt_count,
+                             const ExchangeHandler& on_done);
 
   void send_alert(size_t index);
   void poll_incident(size_t index);

@@ -1,6 +1,6 @@
 #include "tests/simulation/daemons.h"
 
-#include "api/route.h"
+#include "api/route_dispatch.h"
 #include "app/prefix_config.h"
 #include "lab/cluster/node_settings.h"
 #include "lab/scenario/link_rates.h"
@@ -141,7 +141,7 @@ ManagerProcess::ManagerProcess(World& world, Host& host, std::shared_ptr<const R
       manager_({loop, transport, roster_, signer_, host.disk.events},
                list_links(world.scenario, host.node.asn),
                make_policy(world.scenario, host.node.asn)),
-      calls_(loop, manager_.get_log()) {
+      calls_(loop, manager_.get_log(), manager_.get_registers()) {
   manager_.get_incidents().set_prefix_settings(
       make_prefix_settings(world.scenario.get_network(host.node.asn)));
   if (const Result<> result = manager_.start(); !result)
@@ -158,14 +158,12 @@ void ManagerProcess::handle_request(const HttpRequest& request,
       match.query,
       request.body,
       {.name = "simulation", .role = TokenRole::kOperator},
-      ApiReply([respond](const ResponseBuilder& build) { respond(read_body_stream(build())); })};
-  const auto run = [this, route = match.route, call](const Result<>& admission) {
-    const Result<> result = admission ? route->handle(manager_, call) : admission;
-    if (!result) call.reply.send_error(result.error());
-  };
-  loop.deliver_input([this, run, route = match.route] {
-    calls_.push({run, route->is_bulk, route->needs_history});
-  });
+      ApiReply([respond](const ResponseBuilder& build) { respond(read_body_stream(build())); }),
+      loop.now(),
+      std::string(get_header(request.headers, "If-Match"))};
+  // The request waits in the socket while the process is paused.
+  loop.deliver_input(
+      [this, call, route = match.route] { calls_.push(make_queued_call(manager_, *route, call)); });
 }
 
 ProbeProcess::ProbeProcess(World& world, Host& host)

@@ -32,7 +32,9 @@ IncidentView build_stored_view(const IncidentCatalog& catalog, const IncidentRec
                     .opened_at = primary.opened_at,
                     .opened_by = primary.alert->value.actor,
                     .observed_rate = primary.alert->value.observed_rate,
-                    .link_overrides = catalog.get_link_overrides(primary)};
+                    .observed_bit_rate = primary.alert->value.observed_bit_rate,
+                    .link_overrides = primary.closure ? primary.closure->value.link_overrides
+                                                      : catalog.get_link_overrides(primary)};
   if (const auto& profile = primary.legacy_profile) {
     if (profile->value.has_onset_unix_ms()) {
       view.onset = from_unix_ms(profile->value.onset_unix_ms());

@@ -34,10 +34,14 @@ struct IncidentView {
   std::optional<WallTime> closed_at;
   std::string closed_by;
   bool is_closing = false;  // A close has taken effect, but this replica has not stored it yet.
+  std::optional<WallTime> silenced_until;   // The end of the close's `silence_s`.
   std::optional<PacketRate> observed_rate;  // From the alert.
+  std::optional<BitRate> observed_bit_rate;
+  bool is_rate_automatic = true;  // No operator or alert has set the tolerated rate.
   std::vector<LinkOverride> link_overrides;
   // From the manager's [[prefixes]] settings.
   std::optional<PacketRate> capacity;
+  std::optional<BitRate> link_capacity;
   std::vector<Prefix> exempt_sources;
 
   // Only for an incident that a release before 0.4.0 measured.
@@ -57,8 +61,9 @@ struct IncidentView {
 // The outcome of a durable change.
 struct IncidentChange {
   IncidentView incident;
-  bool is_new = false;  // An alert opened the incident instead of merging into an open one.
-  int copy_count = 0;   // Replicas that hold the change and all earlier ones.
+  bool is_new = false;   // An alert opened the incident instead of merging into an open one.
+  int copy_count = 0;    // Replicas that hold the change and all earlier ones.
+  WriteOutcome outcome;  // Whether a majority of the managers and enforcers hold it.
 };
 
 // Fills the stored fields only.

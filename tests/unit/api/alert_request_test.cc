@@ -77,17 +77,13 @@ TEST(AlertRequestTest, ReadsEachFiringAlertmanagerAlertSeparately) {
   EXPECT_EQ(alerts[1]->alert.observed_rate->pps, 4.5e6);
 }
 
-TEST(AlertRequestTest, ReadsStartTimeOfAlertmanagerAlert) {
-  const auto parse_start_time = [](const Json& value) {
-    const Json alert = {
-        {"status", "firing"}, {"labels", {{"destination", "192.0.2.1"}}}, {"startsAt", value}};
-    const auto alerts = parse_alertmanager_notification(serialize_json({{"alerts", {alert}}}));
-    return alerts.value().at(0).value().alert.start_time;
-  };
-  EXPECT_EQ(parse_start_time("2027-01-15T08:00:00Z"), WallTime(1'800'000'000s));
-  EXPECT_EQ(parse_start_time("2027-01-15T09:30:00.123+01:30"), WallTime(1'800'000'000s));
-  for (const Json& value : Json::array({"0001-01-01T00:00:00Z", "9999-01-01T00:00:00Z", "1.", 5}))
-    EXPECT_EQ(parse_start_time(value), std::nullopt) << value;
+TEST(AlertRequestTest, ToleratedRateIsANumberOrAutomatic) {
+  EXPECT_EQ(parse_tolerated_rate_request(R"({"tolerated_pps": 5})").value(), PacketRate{5});
+  EXPECT_EQ(parse_tolerated_rate_request(R"({"tolerated_pps": "automatic"})").value(),
+            std::nullopt);
+  for (const char* body : {"{}", R"({"tolerated_pps": null})", R"({"tolerated_pps": "5"})"}) {
+    EXPECT_FALSE(parse_tolerated_rate_request(body)) << body;
+  }
 }
 
 Result<AlertmanagerAlert> parse_firing_alert(const Json& labels, const Json& annotations = {}) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/support/memory_event_log.h"
+#include "tests/support/memory_register_store.h"
 #include "tests/support/simulated_loop.h"
 
 namespace bifrost {
@@ -21,7 +22,8 @@ class CallQueueTest : public testing::Test {
 
   SimulatedLoop loop_;
   MemoryEventLog log_{loop_};
-  CallQueue queue_{loop_, log_};
+  MemoryRegisterStore registers_{loop_};
+  CallQueue queue_{loop_, log_, registers_};
   std::vector<std::string> outcomes_;
 };
 

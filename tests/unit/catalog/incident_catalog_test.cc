@@ -4,18 +4,46 @@
 
 #include <random>
 
+#include "catalog/event_importer.h"
+#include "catalog/register_writes.h"
+#include "tests/support/memory_register_store.h"
 #include "tests/support/simulated_loop.h"
 
 namespace bifrost {
 namespace {
 
+// One manager's registers, with the events of earlier releases as input.
+struct Replica {
+  Replica() {
+    registers.subscribe(kIncidentKeyPrefix, [this](auto changes) {
+      for (const wire::Register& change : changes) catalog.apply_incident_register(change);
+    });
+    registers.subscribe(kTargetKeyPrefix, [this](auto changes) {
+      for (const wire::Register& change : changes) catalog.apply_target_register(change);
+    });
+    catalog.mark_history_verified();
+  }
+
+  void apply_events(const std::vector<wire::Event>& events) {
+    for (const wire::Event& event : events) {
+      importer.import_event(event);
+      catalog.apply_event(event);
+    }
+  }
+
+  SimulatedLoop loop;
+  MemoryRegisterStore registers{loop};
+  IncidentCatalog catalog;
+  EventImporter importer{registers, catalog};
+};
+
 class CatalogTest : public testing::Test {
  protected:
-  CatalogTest() { catalog_.mark_history_verified(); }
-
   wire::IncidentEvent& add_event(const std::string& id) {
     wire::Event& event = events_.emplace_back();
     event.set_logical_time(events_.size());
+    event.set_sequence(events_.size());
+    event.set_actor("test");
     event.mutable_incident()->set_incident_id(id);
     return *event.mutable_incident();
   }
@@ -33,16 +61,20 @@ class CatalogTest : public testing::Test {
     choice.set_mode(mode);
   }
 
-  void apply_events() {
-    for (const wire::Event& event : events_) catalog_.apply_event(event);
+  void apply_events() { replica_.apply_events(events_); }
+
+  void delete_expired_ids() {
+    for (const std::string& id : catalog_.list_expired_ids())
+      replica_.registers.merge_register({UINT32_MAX}, {kIncidentKeyPrefix + id + "/opening"});
   }
 
   std::vector<wire::Event> events_;
-  IncidentCatalog catalog_;
+  Replica replica_;
+  IncidentCatalog& catalog_ = replica_.catalog;
   std::mt19937 random_{1};
 };
 
-TEST_F(CatalogTest, StateIsIndependentOfEventOrder) {
+TEST_F(CatalogTest, StateIsIndependentOfRegisterOrder) {
   add_opening("old", "10.0.0.1");
   add_opening("old-duplicate", "10.0.0.1");
   add_event("old").mutable_closed()->add_merged_incident_ids("old-duplicate");
@@ -57,11 +89,16 @@ TEST_F(CatalogTest, StateIsIndependentOfEventOrder) {
   add_override("new", "second", LinkOverride::MODE_AUTOMATIC);
   add_opening("other-host", "10.0.0.2");
 
+  apply_events();
+  std::vector<wire::Register> entries;
+  for (const auto& [key, entry] : replica_.registers.get_registers()) entries.push_back(entry);
+
   for (int trial = 0; trial < 500; ++trial) {
-    std::ranges::shuffle(events_, random_);
-    IncidentCatalog catalog;
-    for (const wire::Event& event : events_) {
-      catalog.apply_event(event);
+    std::ranges::shuffle(entries, random_);
+    Replica replica;
+    const IncidentCatalog& catalog = replica.catalog;
+    for (const wire::Register& entry : entries) {
+      replica.registers.merge_registers({entry});
       for (const auto* incident : catalog.get_closed_primaries(9)) EXPECT_EQ(incident->id, "old");
     }
     EXPECT_EQ(catalog.get_open_primaries().size(), 2);
@@ -71,7 +108,7 @@ TEST_F(CatalogTest, StateIsIndependentOfEventOrder) {
     EXPECT_EQ(incident.filter.vector, wire::VECTOR_ANY);
     ASSERT_EQ(catalog.get_link_overrides(incident).size(), 1);
     EXPECT_EQ(catalog.get_link_overrides(incident)[0].mode(), LinkOverride::MODE_LIFTED);
-    EXPECT_EQ(catalog.get_tolerated_rate(incident), PacketRate{7});
+    EXPECT_EQ(catalog.get_tolerated_rates(incident).rate, PacketRate{7});
   }
 }
 
@@ -96,40 +133,33 @@ TEST_F(CatalogTest, MergesSiblingOfEarlierReleaseAndClosesItWithItsParent) {
 
   add_event("parent").mutable_closed();
   apply_events();
-  const SimulatedLoop loop;
-  EXPECT_EQ(catalog_.find_duplicates_of_closed(ReplicaClocks("0", loop, TimePoint())).size(), 1);
+  EXPECT_TRUE(catalog_.get_open_primaries().empty());
 }
 
-TEST_F(CatalogTest, CloseOfEarlierReleaseCoversOnlyItsInferredVector) {
-  add_opening("other-vector", "10.0.0.1", wire::VECTOR_UDP).set_latest_close_unix_ms(0);
-  add_opening("duplicate", "10.0.0.2", wire::VECTOR_TCP_SYN).set_latest_close_unix_ms(0);
-  add_opening("inferred", "10.0.0.3", wire::VECTOR_ANY).set_latest_close_unix_ms(0);
-  add_event("inferred").set_inferred_vector(wire::VECTOR_ICMP);
+TEST_F(CatalogTest, CloseOfEarlierReleaseEndsNoOtherVector) {
+  add_opening("other-vector", "10.0.0.1", wire::VECTOR_UDP);
   add_opening("subnet", "10.0.0.0/28", wire::VECTOR_ANY).set_infers_vector(true);
   add_event("subnet").set_inferred_vector(wire::VECTOR_TCP_SYN);
   add_event("subnet").mutable_closed();
-  SimulatedLoop loop;
-  for (wire::Event& event : events_) {
-    loop.run_for(1s);
-    event.set_unix_ms(to_unix_ms(loop.wall_now()));
-    *event.mutable_incident()->mutable_writer_clock() = make_writer_clock("0", loop);
-  }
   apply_events();
-  EXPECT_EQ(catalog_.find_duplicates_of_closed(ReplicaClocks("0", loop, TimePoint())),
-            std::vector{catalog_.find_record("duplicate")});
+  EXPECT_FALSE(catalog_.find_record("other-vector")->closure);
+  EXPECT_TRUE(catalog_.find_ended_incidents().empty());
 }
 
-TEST_F(CatalogTest, RecordThatTwoReplicasOpenedHasTheEarlierTime) {
-  for (const int64_t unix_ms : {1000, 2000}) {
-    add_opening("successor", "10.0.0.1");
-    events_.back().set_unix_ms(unix_ms);
-  }
-  for (int trial = 0; trial < 2; ++trial) {
-    IncidentCatalog catalog;
-    for (const wire::Event& event : events_) catalog.apply_event(event);
-    EXPECT_EQ(catalog.find_record("successor")->opened_at, from_unix_ms(1000));
-    std::ranges::reverse(events_);
-  }
+TEST_F(CatalogTest, ImportIsIdempotentAndWaitsForTheOpening) {
+  add_event("host").set_tolerated_pps(7);
+  add_opening("host", "10.0.0.1");
+  events_.front().set_logical_time(3);
+  apply_events();
+  EXPECT_EQ(catalog_.get_tolerated_rates(*catalog_.find_record("host")).rate, PacketRate{7});
+  add_event("host").mutable_closed();
+  events_.back().set_logical_time(4);
+  apply_events();
+  int change_count = 0;
+  replica_.registers.subscribe("", [&](auto) { ++change_count; });
+  apply_events();
+  EXPECT_EQ(change_count, 0);
+  EXPECT_EQ(catalog_.find_record("host")->closure->value.tolerated_rate, PacketRate{7});
 }
 
 TEST_F(CatalogTest, MergedRecordStaysInItsIncidentAfterOverlappingAlert) {
@@ -151,6 +181,7 @@ TEST_F(CatalogTest, MergedIdentifiersDoNotEvictListedIncident) {
   add_opening("first0", "10.0.0.1");
   std::ranges::rotate(events_, events_.end() - 1);
   apply_events();
+  delete_expired_ids();
   EXPECT_EQ(catalog_.get_closed_primaries(9).size(), 3);
   EXPECT_EQ(catalog_.find_record("first0"), nullptr);
 }
@@ -164,6 +195,7 @@ TEST_F(CatalogTest, RemovesOldestClosedIncidentsButNoOpenOne) {
     add_event(id).mutable_closed()->add_merged_incident_ids(id + "-merged");
   }
   apply_events();
+  delete_expired_ids();
   EXPECT_EQ(catalog_.find_primary("0"), nullptr);
   EXPECT_EQ(catalog_.find_primary("0-merged"), nullptr);
   EXPECT_EQ(catalog_.find_primary("1-merged")->id, "1");
@@ -176,56 +208,60 @@ TEST_F(CatalogTest, AcceptedAlertIsPrimaryOfEarlierRefusedAlert) {
   apply_events();
   ASSERT_EQ(catalog_.find_primary("accepted")->id, "refused");
   add_event("refused").set_is_refused(true);
-  catalog_.apply_event(events_.back());
+  apply_events();
   EXPECT_EQ(catalog_.find_primary("refused")->id, "accepted");
 }
 
-// Replica 1 opens a duplicate 5 s before replica 0, the local one, closes the incident.
+// The writer of the close knows neither of the other two records.
 class DuplicateCloseTest : public CatalogTest {
  protected:
   DuplicateCloseTest() {
     add_opening("closed", "198.18.0.1");
-    add_opening("duplicate", "198.18.0.1").set_latest_close_unix_ms(0);
-    set_last_writer("1");
-    add_opening("unrelated", "198.18.0.1", wire::VECTOR_ICMP).set_latest_close_unix_ms(0);
-    set_last_writer("1");
-    loop_.run_for(5s);
-    add_event("closed").mutable_closed();
-    set_last_writer("0");
+    add_opening("duplicate", "198.18.0.1");
+    add_opening("unrelated", "198.18.0.1", wire::VECTOR_ICMP);
   }
 
-  void set_last_writer(const std::string& name) {
-    events_.back().set_unix_ms(to_unix_ms(loop_.wall_now()));
-    *events_.back().mutable_incident()->mutable_writer_clock() = make_writer_clock(name, loop_);
+  void add_close(int64_t unix_ms) {
+    add_event("closed").mutable_closed()->set_known_alert_time_us(0);
+    events_.back().set_unix_ms(unix_ms);
+    events_.back().set_logical_time(unix_ms);
   }
 
-  size_t count_duplicates(std::optional<PeerStatus> opener_status) {
-    apply_events();
-    ReplicaClocks clocks("0", loop_, TimePoint());
-    if (opener_status) clocks.add_replica("1", *opener_status);
-    return catalog_.find_duplicates_of_closed(clocks).size();
+  void add_repeated_alert(const std::string& id, int64_t unix_ms) {
+    wire::IncidentEvent::RepeatedAlert& repeat = *add_event(id).mutable_repeated_alert();
+    *repeat.mutable_alert() = events_.front().incident().opened();
+    repeat.set_successor_id("successor");
+    events_.back().set_logical_time(unix_ms);
   }
-
-  SimulatedLoop loop_;
 };
 
-TEST_F(DuplicateCloseTest, AppliesOnlyBeyondClockError) {
-  EXPECT_EQ(count_duplicates(PeerStatus{.clock_offset = 4s, .wall_clock_offset = 4s}), 1);
-  EXPECT_EQ(count_duplicates(PeerStatus{.clock_offset = 6s, .wall_clock_offset = 6s}), 0);
-  EXPECT_EQ(count_duplicates(PeerStatus{.clock_error = 6s}), 0);
-  loop_.run_for(1h);
-  EXPECT_EQ(count_duplicates(PeerStatus{}), 0);
+TEST_F(DuplicateCloseTest, EndsOlderRecordThatItCovers) {
+  add_close(5000);
+  apply_events();
+  EXPECT_EQ(catalog_.find_ended_incidents(), std::vector{catalog_.find_record("duplicate")});
 }
 
-TEST_F(DuplicateCloseTest, DoesNotApplyIfOpenerIsDisconnectedOrRebooted) {
-  EXPECT_EQ(count_duplicates(std::nullopt), 0);
-  EXPECT_EQ(count_duplicates(PeerStatus{.clock_offset = -100s}), 0);
+TEST_F(DuplicateCloseTest, SparesRecordWithinClockSkew) {
+  for (wire::Event& event : events_) event.set_logical_time(event.logical_time() * 2000);
+  add_close(5000);
+  apply_events();
+  EXPECT_TRUE(catalog_.find_ended_incidents().empty());
 }
 
-TEST_F(DuplicateCloseTest, DoesNotApplyToEventsWithoutWriterClock) {
-  for (wire::Event& event : events_) event.mutable_incident()->clear_writer_clock();
-  EXPECT_EQ(count_duplicates(PeerStatus{}), 0);
-  EXPECT_EQ(catalog_.get_open_primaries().size(), 2);
+TEST_F(DuplicateCloseTest, SparesRecordWithLaterAlert) {
+  add_close(5000);
+  add_repeated_alert("duplicate", 6000);
+  apply_events();
+  EXPECT_TRUE(catalog_.find_ended_incidents().empty());
+  EXPECT_FALSE(catalog_.lacks_record(*catalog_.find_latest_alert(*catalog_.find_record("closed"))));
+}
+
+TEST_F(DuplicateCloseTest, LaterAlertOfClosedRecordNeedsAnotherRecord) {
+  events_.resize(1);
+  add_close(5000);
+  add_repeated_alert("closed", 6000);
+  apply_events();
+  EXPECT_TRUE(catalog_.lacks_record(*catalog_.find_latest_alert(*catalog_.find_record("closed"))));
 }
 
 }  // namespace

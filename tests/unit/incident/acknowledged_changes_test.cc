@@ -1,7 +1,9 @@
 // An acknowledged change is stored with all that it depends on, and the later of two changes wins.
 #include <gtest/gtest-spi.h>
 
+#include "common/request_version.h"
 #include "incident/findings/limit_history.h"
+#include "tests/support/counter_watcher.h"
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -29,6 +31,7 @@ class AcknowledgedChangeTest : public IncidentTest {
 
   // The member's enforcer learns of no close, like one that is restored from the same backup.
   void hide_closes_from_victim_enforcer() {
+    for (const int index : {0, 1}) disconnect_from_enforcer(index);
     network_.set_interceptor([](const NodeId&, const NodeId& receiver, wire::Envelope&) {
       return receiver.asn != get_asn('a') || receiver.role != Role::kEnforcer;
     });
@@ -54,6 +57,8 @@ class AcknowledgedChangeTest : public IncidentTest {
     connect_replicas(false);
     run_for(5s);
   }
+
+  Version create_version() { return get_manager('a').get_registers().create_version(); }
 
   void enable_detector() { detector_options_ = {.default_threshold = {1500}}; }
 
@@ -159,7 +164,7 @@ TEST_F(AcknowledgedChangeTest, ReplicaThatLearnsOfItsRemovalAcknowledgesNoPendin
 
 TEST_F(AcknowledgedChangeTest, LaterRateWinsAgainstReplicaWithMoreEvents) {
   start_limited_flood();
-  connect_replicas(false);
+  partition_replicas();
   for (const double pps : {10, 20, 30}) set_tolerated_pps(pps);
   run_for(3s);
   set_tolerated_pps(900, 1);
@@ -188,7 +193,7 @@ TEST_F(AcknowledgedChangeTest, JoinedAlertBeatsEarlierCloseAcrossPartition) {
 
 TEST_F(AcknowledgedChangeTest, CloseBeatsEarlierJoinedAlertAcrossPartition) {
   start_limited_flood();
-  connect_replicas(false);
+  partition_replicas();
   ASSERT_TRUE(submit_alert(make_alert()));
   run_for(5s);
   ASSERT_TRUE(close_incident(1));
@@ -211,7 +216,7 @@ TEST_F(AcknowledgedChangeTest, CloseRightAfterKnownAlertStaysClosed) {
 TEST_F(AcknowledgedChangeTest, DuplicateAfterCloseAcrossPartitionStaysOpenWithItsLaterAlert) {
   start_alliance();
   add_flow(kFromC, 2000);
-  connect_replicas(false);
+  partition_replicas();
   open_incident();
   const std::string duplicate_id = submit_alert(make_alert(), 1)->incident.id;
   run_for(5s);
@@ -251,9 +256,11 @@ TEST_F(AcknowledgedChangeTest, WiderAlertThatRacesWithCloseGetsLimit) {
 }
 
 TEST_F(AcknowledgedChangeTest, RestoredIncidentLearnsItsCloseFromIngress) {
+  const CounterWatcher closes("incident_closes_from_enforcers_total");
   start_limited_flood();
   close_and_restore_backup();
   expect_limits_throughout({}, 10s);
+  EXPECT_EQ(closes.get_increase(), 1);
   for (const int index : {0, 1}) EXPECT_EQ(count_open_incidents(index), 0);
 }
 
@@ -301,30 +308,6 @@ TEST_F(AcknowledgedChangeTest, CloseWithOneCopyAppliesToRefusedDuplicateAfterRes
   start_managers('a');
   expect_limits_throughout({}, 15s);
   EXPECT_EQ(count_open_incidents(), 0);
-}
-
-TEST_F(AcknowledgedChangeTest, OverrideFailsWhileDriverOfRelease030WouldIgnoreIt) {
-  start_limited_flood();
-  network_.set_interceptor([](const NodeId&, const NodeId&, wire::Envelope& message) {
-    if (!message.incident_sync().has_report()) return true;
-    wire::DriverReport& report = *message.mutable_incident_sync()->mutable_report();
-    report.clear_supports_targets();
-    report.mutable_findings()->mutable_ingress(0)->clear_verdict();
-    return true;
-  });
-  run_for(2s);
-  LinkOverride choice;
-  choice.set_asn(get_asn('c').value);
-  choice.set_link("c-edge");
-  choice.set_mode(LinkOverride::MODE_LIFTED);
-  const auto lift_link = [&](const auto& on_done) {
-    get_service(1).set_link_override(id_, choice, "test", on_done);
-  };
-  EXPECT_FALSE(wait_for_change(lift_link));
-  kill_manager('a', 0);
-  EXPECT_TRUE(wait_for_change(lift_link));
-  run_for(3s);
-  EXPECT_EQ(get_limited_links(), Names{});
 }
 
 TEST_F(AcknowledgedChangeTest, CloseHoldsAgainstDetectorUntilFloodEnds) {
@@ -481,14 +464,42 @@ TEST_F(MissedCloseTest, RateOfAlertReplacesEarlierUpdateInSuccessor) {
   expect_tolerated_pps(900);
 }
 
-// Replica 1 cannot tell this from the failure of replica 0. See
-// journal/bug-alert-gets-closed-identifier.md.
-TEST_F(MissedCloseTest, KnownIssueAlertDuringPartitionGetsClosedIdentifier) {
+// Replica 1 cannot tell this from the failure of the other nodes. See journal/targets.md.
+TEST_F(MissedCloseTest, UnconfirmedAlertGetsClosedIdentifierAndLaterASuccessor) {
   start_partition();
   ASSERT_TRUE(close_incident());
-  const std::string answered_id = submit_alert(make_alert(), 1)->incident.id;
+  const std::string closed_id = id_;
+  const IncidentChange change = submit_alert(make_alert(), 1).value();
+  EXPECT_FALSE(change.outcome.is_confirmed());
+  EXPECT_EQ(change.incident.id, closed_id);
   end_partition();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answered_id, id_), "answered_id");
+  EXPECT_NE(id_, closed_id);
+}
+
+TEST_F(AcknowledgedChangeTest, ConfirmedAlertDuringPartitionGetsOpenIdentifier) {
+  start_limited_flood();
+  connect_replicas(false);
+  ASSERT_TRUE(close_incident());
+  const IncidentChange change = submit_alert(make_alert(), 1).value();
+  EXPECT_TRUE(change.outcome.is_confirmed());
+  connect_replicas(true);
+  run_for(13s);
+  for (const int index : {0, 1})
+    EXPECT_TRUE(get_service(index).get_incident(change.incident.id)->is_open());
+}
+
+// Replica 1 first learns from the ingress that the identifier is closed.
+TEST_F(MissedCloseTest, RateThatWasSetOnClosedIdentifierAppliesToSuccessor) {
+  add_flow(kFromC, 20);
+  start_partition();
+  ASSERT_TRUE(close_incident());
+  set_tolerated_pps(700, 1);
+  ASSERT_EQ(submit_alert(make_alert(), 1)->incident.id, id_);
+  add_flow(kFromC, 2000);
+  run_for(15s);
+  ASSERT_FALSE(get_view(1).is_open());
+  end_partition();
+  expect_tolerated_pps(700);
 }
 
 TEST_F(AcknowledgedChangeTest, AlertAfterCloseDoesNotShareEventOfAlertBeforePartition) {
@@ -721,20 +732,14 @@ TEST_F(AcknowledgedChangeTest, RestartedProbeReportsHoldToPartitionedReplica) {
   EXPECT_EQ(count_open_incidents(1), 0);
 }
 
-// A probe of release 0.4.0 attaches no holds to its alerts.
-TEST_F(AcknowledgedChangeTest, KnownIssueAlertWithoutHoldsUndoesCloseLearnedAtStart) {
-  close_flood_and_restart_partitioned_replica();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(submit_detector_alert(1)), "submit_detector_alert");
-}
-
-TEST_F(AcknowledgedChangeTest, KnownIssueCloseThatReachesNoProbeOrReplicaDoesNotHold) {
+TEST_F(AcknowledgedChangeTest, CloseThatReachesOnlyTheEnforcerHoldsAgainstDetector) {
   enable_detector();
   network_.set_interceptor([](const NodeId&, const NodeId&, wire::Envelope& message) {
     return !message.has_detector_holds();
   });
   close_flood_and_restart_partitioned_replica();
   run_for(6s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_open_incidents(1), 0), "Which is: 1");
+  EXPECT_EQ(count_open_incidents(1), 0);
 }
 
 TEST_F(AcknowledgedChangeTest, DelayedAlertInstallsNoRuleAfterCloseDuringPartition) {
@@ -743,11 +748,12 @@ TEST_F(AcknowledgedChangeTest, DelayedAlertInstallsNoRuleAfterCloseDuringPartiti
   connect_replicas(false);
   get_manager_loop('a', 1).pause_for(15s);
   Alert alert = make_alert();
-  alert.arrival_time = loop_.now();
+  alert.version = create_version();
+  const TimePoint resume_time = loop_.now() + 15s;
   open_incident();
   run_for(3s);
   ASSERT_TRUE(close_incident());
-  run_for(*alert.arrival_time + 15s - loop_.now());
+  run_for(resume_time - loop_.now());
   get_service(1).submit_alert(alert, nullptr);
   expect_limits_throughout({}, 20s);
   connect_replicas(true);
@@ -758,14 +764,16 @@ TEST_F(AcknowledgedChangeTest, DelayedAlertInstallsNoRuleAfterCloseDuringPartiti
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
-TEST_F(AcknowledgedChangeTest, KnownIssueDelayedAlertUndoesCloseDuringPartition) {
+TEST_F(AcknowledgedChangeTest, DelayedAlertDoesNotUndoCloseDuringPartition) {
   start_alliance();
   connect_replicas(false);
   Alert alert = make_alert();
-  alert.arrival_time = loop_.now();
+  alert.version = create_version();
   open_incident();
   ASSERT_TRUE(close_incident());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(submit_alert(alert, 1)), "submit_alert");
+  EXPECT_EQ(submit_alert(alert, 1).error().code, ErrorCode::kConflict);
+  run_for(1s);
+  for (const int index : {0, 1}) EXPECT_EQ(count_open_incidents(index), 0);
 }
 
 TEST_F(AcknowledgedChangeTest, AlertEndsHoldAtPartitionedReplica) {
@@ -793,15 +801,16 @@ TEST_P(PausedReplicaTest, AlertThatWaitedAtPausedReplicaDoesNotUndoLaterClose) {
   connect_replicas(false);
   get_manager_loop('a', 1).pause_for(10s);
   Alert alert = make_alert();
-  alert.arrival_time = loop_.now();
+  const TimePoint arrival_time = loop_.now();
   run_for(5s);
   ASSERT_TRUE(close_incident());
-  run_for(*alert.arrival_time + 9999ms - loop_.now());
+  run_for(arrival_time + 9999ms - loop_.now());
+  alert.version = get_delayed_version(loop_, arrival_time);
   loop_.post_after(GetParam(), [this] { connect_replicas(true); });
   const Result<IncidentChange> change = submit_alert(alert, 1);
   ASSERT_FALSE(change);
   EXPECT_EQ(change.error().code, ErrorCode::kConflict);
-  alert.arrival_time = loop_.now() - 4s;
+  alert.version = get_delayed_version(loop_, loop_.now() - 4s);
   EXPECT_TRUE(submit_alert(alert, 1)->is_new);
 }
 
@@ -838,21 +847,6 @@ TEST_F(AcknowledgedChangeTest, HoldOfMinorVectorLastsWhileDetectorReportsAllVect
   }
   alert.dominant_vectors.push_back(wire::VECTOR_UDP);
   EXPECT_FALSE(submit_detector_alert(0, alert));
-}
-
-// A probe of release 0.4.0 reports the enclosing /24 instead of the held destinations.
-TEST_F(AcknowledgedChangeTest, KnownIssueWiderAlertWithoutHoldsUndoesCloseOfAggregate) {
-  start_alliance();
-  add_flow(kFromC, 8000, "198.18.0.0").host_count = 16;
-  run_for(3s);
-  for (int index = 0; index < 16; ++index) {
-    id_ = submit_detector_alert(0, make_alert(fmt::format("198.18.0.{}", index)))->incident.id;
-  }
-  run_for(10s);
-  ASSERT_TRUE(close_incident());
-  ASSERT_FALSE(submit_detector_alert());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(submit_detector_alert(0, make_alert("198.18.0.0/24"))),
-                          "submit_detector_alert");
 }
 
 TEST_F(AcknowledgedChangeTest, CloseOfAggregateHoldsUntilOtherHostsOfItsSubnetAreFlooded) {
@@ -974,14 +968,12 @@ TEST_F(PartitionedDuplicateTest, DetectorAtOtherReplicaDoesNotReinstallClosedRul
   expect_limits_throughout({}, 20s);
 }
 
-// A probe of release 0.4.0 attaches no holds to its alerts.
-TEST_F(PartitionedDuplicateTest, KnownIssueAlertWithoutHoldsReinstallsClosedRule) {
+TEST_F(PartitionedDuplicateTest, AlertWithoutHoldsDoesNotReinstallClosedRule) {
   close_second_incident("detector:a-victim");
   for (int repeat = 0; repeat < 4; ++repeat) {
-    std::ignore = submit_detector_alert(0);
-    run_for(5s);
+    EXPECT_FALSE(submit_detector_alert(0));
+    expect_limits_throughout({}, 5s);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{}), "c-edge");
 }
 
 // The parameter is the number of hosts. One host gets two merged records, and 16 get an aggregate.
@@ -1016,15 +1008,57 @@ TEST_P(PartitionedMergeTest, RestartOfOtherReplicaDoesNotReinstallClosedRule) {
 
 INSTANTIATE_TEST_SUITE_P(HostCounts, PartitionedMergeTest, testing::Values(1, 16));
 
-TEST_F(AcknowledgedChangeTest, KnownIssueOverrideWithOneCopyIsLostWithItsDisk) {
-  start_limited_flood();
+TEST_F(AcknowledgedChangeTest, EnforcerRestoresIncidentAndOverrideOfLostDisk) {
+  start_alliance();
+  add_flow(kFromC, 2000);
   kill_manager('a', 1);
+  open_incident();
   override_link("c-edge", LinkOverride::MODE_LIFTED);
+  set_tolerated_pps(70);
   kill_manager('a', 0);
   get_disk(0) = {};
   start_managers('a');
   run_for(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_view().link_overrides.empty()), "link_overrides");
+  for (const int index : {0, 1}) {
+    EXPECT_EQ(get_links(get_view(index).link_overrides), Names{"c-edge"});
+    EXPECT_EQ(get_view(index).findings.tolerated_pps(), 70);
+  }
+  expect_limits_throughout({}, 5s);
+}
+
+TEST_F(AcknowledgedChangeTest, ChangesWithOneCopyApplyButAreNotConfirmed) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  EXPECT_TRUE(submit_alert(make_alert("198.18.1.1"))->outcome.is_confirmed());
+  kill_manager('a', 1);
+  EXPECT_TRUE(submit_alert(make_alert("198.18.2.1"))->outcome.is_confirmed());
+  network_.disconnect(get_node(0), {get_asn('a'), Role::kEnforcer, "0"});
+  run_for(3s);
+  const IncidentChange opened = submit_alert(make_alert()).value();
+  EXPECT_FALSE(opened.outcome.is_confirmed());
+  id_ = opened.incident.id;
+  run_for(1s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+  EXPECT_FALSE(close_incident()->outcome.is_confirmed());
+  run_for(1s);
+  EXPECT_EQ(get_limited_links(), Names{});
+}
+
+// The closing replica's clock is a minute ahead, and its close reaches the other one only with the
+// confirmation of the alert.
+TEST_F(AcknowledgedChangeTest, ConfirmedAlertBeatsEarlierCloseWithWrongClock) {
+  start_limited_flood();
+  const NodeId enforcer{get_asn('a'), Role::kEnforcer, "0"};
+  connect_replicas(false);
+  network_.disconnect(get_node(1), enforcer);
+  get_manager_loop('a', 0).set_wall_clock_offset(60s);
+  ASSERT_TRUE(close_incident()->outcome.is_confirmed());
+  network_.connect(get_node(1), enforcer);
+  const IncidentChange change = submit_alert(make_alert(), 1).value();
+  EXPECT_TRUE(change.outcome.is_confirmed());
+  run_for(5s);
+  EXPECT_TRUE(get_service(0).get_incident(change.incident.id)->is_open());
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
 TEST_F(AcknowledgedChangeTest, SilenceOfDisconnectedDetectorDoesNotEndHold) {
@@ -1170,13 +1204,35 @@ INSTANTIATE_TEST_SUITE_P(Events, PulsedFloodCloseTest,
                                          PauseEvent::kRevocation, PauseEvent::kRollingRestart,
                                          PauseEvent::kLiftAndTakeover));
 
-TEST_F(AcknowledgedChangeTest, KnownIssueCloseBetweenTwoPulsesDoesNotHold) {
+// The first pause of a flood equals its end: see CloseAfterFloodDoesNotHideTheNextFlood.
+TEST_F(AcknowledgedChangeTest, CloseInFirstPauseHoldsForItsSilence) {
+  enable_detector();
   start_limited_flood();
   flood_->pps = 0;
   run_for(25s);
+  ASSERT_TRUE(wait_for_change(
+      [&](const auto& on_done) { get_service().close_incident(id_, "test", on_done, {}, 100s); }));
+  EXPECT_NEAR(to_seconds(get_view(1).silenced_until.value() - loop_.wall_now()), 100, 1);
+  restart_victim_managers();
+  run_for(19s);
+  flood_->pps = 2000;
+  expect_limits_throughout({}, 75s);
+  run_for(15s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+TEST_F(AcknowledgedChangeTest, AlertEndsSilenceOfClose) {
+  start_alliance();
+  open_incident();
+  ASSERT_TRUE(wait_for_change(
+      [&](const auto& on_done) { get_service().close_incident(id_, "test", on_done, {}, 1h); }));
+  EXPECT_FALSE(submit_detector_alert(1));
+  Alert other_vector = make_alert();
+  other_vector.filter.vector = wire::VECTOR_UDP;
+  EXPECT_TRUE(submit_detector_alert(1, other_vector));
+  open_incident();
   ASSERT_TRUE(close_incident());
-  run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(submit_detector_alert()), "submit_detector_alert");
+  EXPECT_TRUE(submit_detector_alert(1));
 }
 
 TEST_F(AcknowledgedChangeTest, CloseAfterFloodDoesNotHideTheNextFlood) {

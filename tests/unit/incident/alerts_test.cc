@@ -1,6 +1,7 @@
 // Which incident an alert gets: widening, aggregation and eviction.
 #include <gtest/gtest-spi.h>
 
+#include "common/request_version.h"
 #include "tests/support/counter_watcher.h"
 #include "tests/unit/incident/incident_fixture.h"
 
@@ -224,6 +225,7 @@ class DelayedRequestTest : public IncidentTest {
     add_flow(kFromC, 1000);
     open_incident();
     set_tolerated_pps(100);
+    run_for(1ms);
     arrival_time_ = loop_.now();
     run_for(10s);
   }
@@ -234,15 +236,17 @@ class DelayedRequestTest : public IncidentTest {
     choice.set_link(link);
     choice.set_mode(LinkOverride::MODE_LIFTED);
     return wait_for_change([&](auto on_done) {
-      get_service(1).set_link_override(id_, choice, "test", std::move(on_done), arrival_time_);
+      get_service(1).set_link_override(id_, choice, "test", std::move(on_done), get_version());
     });
   }
 
   Result<IncidentChange> update_rate(double pps) {
     return wait_for_change([&](auto on_done) {
-      get_service(1).set_tolerated_rate(id_, {pps}, "test", std::move(on_done), arrival_time_);
+      get_service(1).set_tolerated_rate(id_, {pps}, "test", std::move(on_done), get_version());
     });
   }
+
+  std::optional<Version> get_version() { return get_delayed_version(loop_, arrival_time_); }
 
   TimePoint arrival_time_;
 };
@@ -255,14 +259,39 @@ TEST_F(DelayedRequestTest, OverrideDoesNotReplaceLaterOneOfSameLink) {
   EXPECT_TRUE(lift_link("d-edge"));
 }
 
-TEST_F(DelayedRequestTest, ChangeNeedsARetryWhileTheOtherReplicaIsDown) {
+TEST_F(DelayedRequestTest, ChangesLoseToLaterOnesOfReplicaThatIsDown) {
+  connect_replicas(false);
+  override_link("c-edge", LinkOverride::MODE_AUTOMATIC);
+  set_tolerated_pps(300);
   kill_manager('a', 0);
-  run_for(3s);
-  const Result<IncidentChange> change = lift_link("c-edge");
-  ASSERT_FALSE(change);
-  EXPECT_EQ(change.error().code, ErrorCode::kUnavailable);
   arrival_time_ = loop_.now() - 4s;
-  EXPECT_TRUE(lift_link("c-edge"));
+  EXPECT_EQ(lift_link("c-edge").error().code, ErrorCode::kConflict);
+  EXPECT_EQ(update_rate(10).error().code, ErrorCode::kConflict);
+  Alert alert = make_alert();
+  alert.version = get_version();
+  alert.tolerated_rate = PacketRate{10};
+  EXPECT_EQ(submit_alert(alert, 1)->incident.findings.tolerated_pps(), 300);
+  EXPECT_TRUE(lift_link("d-edge"));
+}
+
+TEST_F(DelayedRequestTest, CopiesOfOneChangeAreIdempotentAtEveryReplica) {
+  Alert alert = make_alert("198.18.1.1");
+  alert.version = get_version();
+  connect_replicas(false);
+  network_.disconnect({get_asn('a'), Role::kManager, "1"}, {get_asn('a'), Role::kEnforcer, "0"});
+  EXPECT_EQ(submit_alert(alert, 0)->incident.id, submit_alert(alert, 1)->incident.id);
+  connect_replicas(true);
+  EXPECT_TRUE(update_rate(200));
+  EXPECT_TRUE(update_rate(200));
+  EXPECT_EQ(update_rate(201).error().code, ErrorCode::kConflict);
+}
+
+TEST_F(DelayedRequestTest, CloseDoesNotEndLaterAlert) {
+  ASSERT_TRUE(submit_alert(make_alert()));
+  const Result<IncidentChange> change = wait_for_change(
+      [&](auto on_done) { get_service(1).close_incident(id_, "test", on_done, get_version()); });
+  EXPECT_EQ(change.error().code, ErrorCode::kConflict);
+  EXPECT_TRUE(get_view().is_open());
 }
 
 TEST_F(DelayedRequestTest, AlertDoesNotUndoCloseThatIsNoLongerListed) {
@@ -275,7 +304,7 @@ TEST_F(DelayedRequestTest, AlertDoesNotUndoCloseThatIsNoLongerListed) {
     ASSERT_TRUE(close_incident());
   }
   Alert alert = make_alert();
-  alert.arrival_time = arrival_time_;
+  alert.version = get_version();
   const Result<IncidentChange> change = submit_alert(alert, 1);
   ASSERT_FALSE(change);
   EXPECT_EQ(change.error().code, ErrorCode::kConflict);
@@ -290,7 +319,7 @@ TEST_F(DelayedRequestTest, RateDoesNotReplaceLaterUpdate) {
 
 TEST_F(DelayedRequestTest, AlertReplacesOnlyEarlierUpdate) {
   Alert alert = make_alert();
-  alert.arrival_time = arrival_time_;
+  alert.version = get_version();
   alert.tolerated_rate = PacketRate{10};
   ASSERT_TRUE(submit_alert(alert, 1));
   EXPECT_EQ(get_view().findings.tolerated_pps(), 10);
@@ -303,7 +332,7 @@ TEST_F(DelayedRequestTest, AlertDoesNotReplaceRateOfLaterAlert) {
   Alert alert = make_alert();
   alert.tolerated_rate = PacketRate{300};
   ASSERT_TRUE(submit_alert(alert));
-  alert.arrival_time = arrival_time_;
+  alert.version = get_version();
   alert.tolerated_rate = PacketRate{10};
   ASSERT_TRUE(submit_alert(alert, 1));
   EXPECT_EQ(get_view().findings.tolerated_pps(), 300);
@@ -311,7 +340,7 @@ TEST_F(DelayedRequestTest, AlertDoesNotReplaceRateOfLaterAlert) {
 
 TEST_F(DelayedRequestTest, RatesThatWaitedAtOneReplicaApplyInOrderOfArrival) {
   Alert alert = make_alert();
-  alert.arrival_time = arrival_time_;
+  alert.version = get_version();
   alert.tolerated_rate = PacketRate{10};
   get_service(1).submit_alert(alert, [](const auto& change) { EXPECT_TRUE(change); });
   for (const double pps : {300, 400}) {
@@ -335,31 +364,52 @@ TEST_F(DelayedRequestTest, AlertThatWaitedForItsDiskDoesNotReplaceLaterUpdate) {
   EXPECT_EQ(get_view().findings.tolerated_pps(), 300);
 }
 
-// Alertmanager notifies each replica, and its retry at the second one has a new `arrival_time`.
-TEST_F(DelayedRequestTest, RetriedAlertDoesNotReplaceLaterRate) {
-  Alert alert = make_alert();
-  alert.start_time = loop_.wall_now() - 1s;
-  alert.arrival_time = loop_.now();
-  alert.tolerated_rate = PacketRate{10};
+class WebhookRateTest : public IncidentTest {
+ protected:
+  double submit_rate(double pps, int index = 0) {
+    Alert alert = make_alert();
+    alert.is_from_webhook = true;
+    alert.tolerated_rate = PacketRate{pps};
+    const IncidentView view = submit_alert(alert, index).value().incident;
+    id_ = view.id;
+    return view.findings.tolerated_pps();
+  }
+
+  IncidentView reset_rate() {
+    return wait_for_change(
+               [&](auto on_done) { get_service().reset_tolerated_rate(id_, "test", on_done); })
+        ->incident;
+  }
+};
+
+TEST_F(WebhookRateTest, OperatorRateHasPriorityUntilItIsRemoved) {
+  start_alliance();
   kill_manager('a', 1);
-  ASSERT_TRUE(submit_alert(alert));
+  EXPECT_EQ(submit_rate(10), 10);
+  EXPECT_EQ(submit_rate(20), 20);
   set_tolerated_pps(300);
+  for (const double pps : {10, 20}) EXPECT_EQ(submit_rate(pps), 300);
+  kill_manager('a', 0);
+  start_manager('a', 0);
+  EXPECT_EQ(submit_rate(10), 300);
   start_manager('a', 1);
   run_for(10s);
-  ASSERT_EQ(get_view().findings.tolerated_pps(), 300);
-  alert.arrival_time = loop_.now();
-  ASSERT_TRUE(submit_alert(alert, 1));
-  run_for(1s);
-  EXPECT_EQ(get_view().findings.tolerated_pps(), 300);
+  EXPECT_EQ(submit_rate(30, 1), 300);
+  EXPECT_EQ(reset_rate().findings.tolerated_pps(), 30);
+}
 
-  // A changed rate is no repetition, and neither is an alert that fires anew.
-  alert.tolerated_rate = PacketRate{20};
-  EXPECT_EQ(submit_alert(alert).value().incident.findings.tolerated_pps(), 20);
-  set_tolerated_pps(300);
-  run_for(1s);
-  alert.arrival_time = loop_.now();
-  alert.start_time = loop_.wall_now();
-  EXPECT_EQ(submit_alert(alert).value().incident.findings.tolerated_pps(), 20);
+TEST_F(WebhookRateTest, LimitReturnsToTheAutomaticRate) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident();
+  run_for(3s);
+  const double automatic_pps = get_rule("c-edge").rate.pps;
+  set_tolerated_pps(900);
+  run_for(5s);
+  ASSERT_GT(get_rule("c-edge").rate.pps, 600);
+  EXPECT_TRUE(reset_rate().is_rate_automatic);
+  run_for(5s);
+  EXPECT_NEAR(get_rule("c-edge").rate.pps, automatic_pps, automatic_pps / 2);
 }
 
 }  // namespace

@@ -75,7 +75,8 @@ TEST_F(ClosingTest, CloseAppliesToMergedRecordThatClosingReplicaLacks) {
   open_incident();
   kill_manager('a', 1);
   network_.set_interceptor([](const NodeId& sender, const NodeId&, wire::Envelope& message) {
-    return sender.name != "1" || message.replica_sync().events().empty();
+    return sender.name != "1" ||
+           (message.replica_sync().events().empty() && !message.has_register_sync());
   });
   start_manager('a', 1);
   // Replica 1 is catching up, so it gives the alert a record of its own.
@@ -92,7 +93,7 @@ TEST_F(ClosingTest, CloseAppliesToMergedRecordThatClosingReplicaLacks) {
 TEST_F(ClosingTest, CloseAppliesToEarlierDuplicateAcrossPartition) {
   start_alliance();
   add_flow(kFromC, 2000);
-  connect_replicas(false);
+  partition_replicas();
   open_incident();
   run_for(1s);
   const std::string duplicate_id = submit_alert(make_alert(), 1)->incident.id;
@@ -107,7 +108,7 @@ TEST_F(ClosingTest, CloseAppliesToEarlierDuplicateAcrossPartition) {
 
 TEST_F(ClosingTest, IsolatedDuplicateOrdersNothingBeforeReplicasReconnect) {
   start_alliance();
-  connect_replicas(false);
+  partition_replicas();
   ASSERT_TRUE(submit_alert(make_alert(), 1));
   network_.set_interceptor([](const NodeId& sender, const NodeId&, wire::Envelope&) {
     return sender != NodeId{get_asn('a'), Role::kManager, "1"};
@@ -129,7 +130,7 @@ TEST_F(ClosingTest, IsolatedDuplicateOrdersNothingBeforeReplicasReconnect) {
 TEST_F(ClosingTest, DuplicateOrdersNothingUntilNewAlertIfClosingReplicaIsDown) {
   start_alliance();
   add_flow(kFromC, 2000);
-  connect_replicas(false);
+  partition_replicas();
   get_manager_loop('a', 1).set_wall_clock_offset(60s);
   open_incident();
   run_for(1s);
@@ -211,7 +212,7 @@ INSTANTIATE_TEST_SUITE_P(Replicas, CorrectedClockTest, testing::Values(0, 1));
 
 TEST_F(ClosingTest, CloseAppliesToEarlierDuplicateAfterProcessRestart) {
   start_alliance();
-  connect_replicas(false);
+  partition_replicas();
   const std::string duplicate_id = submit_alert(make_alert(), 1)->incident.id;
   kill_manager('a', 1);
   open_incident();
@@ -224,13 +225,13 @@ TEST_F(ClosingTest, CloseAppliesToEarlierDuplicateAfterProcessRestart) {
 
 TEST_F(ClosingTest, CloseAppliesToDuplicateFromBeforeReboot) {
   start_alliance();
-  connect_replicas(false);
+  partition_replicas();
   // Like a reboot, the offset gives the two processes different clock epochs.
   get_manager_loop('a', 1).set_wall_clock_offset(1s);
   const std::string duplicate_id = submit_alert(make_alert(), 1)->incident.id;
   kill_manager('a', 1);
   start_manager('a', 1);
-  connect_replicas(false);
+  partition_replicas();
   open_incident();
   ASSERT_THAT(close_incident()->incident.merged_ids, testing::IsEmpty());
   ASSERT_NE(id_, duplicate_id);
@@ -243,7 +244,7 @@ TEST_F(ClosingTest, DuplicateWithoutVectorMergesAndClosesTheLimitingIncident) {
   add_flow(kFromB, 300);
   start_alliance();
   add_flow(kFromC, 2000);
-  connect_replicas(false);
+  partition_replicas();
   Alert alert = make_alert();
   alert.filter.vector = wire::VECTOR_ANY;
   alert.infers_vector = true;

@@ -27,7 +27,6 @@ TEST_F(DegradedReplicaTest, LoneReplicaResumesItsIncidentAfterRestart) {
 }
 
 TEST_F(DegradedReplicaTest, LoneReplicaLearnsCloseFromEnforcer) {
-  const CounterWatcher closes("incident_closes_from_enforcers_total");
   start_limited_flood();
   kill_manager('a', 0);
   ASSERT_TRUE(close_incident(1));
@@ -36,7 +35,7 @@ TEST_F(DegradedReplicaTest, LoneReplicaLearnsCloseFromEnforcer) {
   start_manager('a', 0);
   expect_limits_throughout({}, 3s);
   EXPECT_FALSE(get_view().is_open());
-  EXPECT_EQ(closes.get_increase(), 1);
+  EXPECT_EQ(get_view().closed_by, "test");
 
   start_manager('a', 1);
   run_for(1s);
@@ -77,7 +76,19 @@ TEST_F(DegradedReplicaTest, StandbyReplacesSlowDriver) {
 
 // On a machine that is short of CPU time, the driver's delay varies from report to report.
 TEST_F(DegradedReplicaTest, FailedTakeoverFromSlowDriverIsNotRepeatedForAMinute) {
-  start_limited_flood();
+  start_alliance();
+  add_flow(kFromC, 2000);
+  run_for(3s);
+  // Replica 1 steps down only for a driver that ranks before it.
+  const NodeId standby{get_asn('a'), Role::kManager, "1"};
+  const ReplicaSet replicas(network_.get_transport(standby), get_roster_holder(standby));
+  Alert alert = make_alert();
+  while (!alert.version ||
+         !replicas.precedes_local("0", derive_incident_id(alert.filter, *alert.version))) {
+    alert.version = get_manager('a').get_registers().create_version();
+  }
+  id_ = submit_alert(alert)->incident.id;
+  run_for(3s);
   int report_count = 0;
   network_.set_interceptor([&](const NodeId& sender, const NodeId&, wire::Envelope& message) {
     if (sender.name == "0" && message.incident_sync().has_report() && ++report_count % 5 == 0) {

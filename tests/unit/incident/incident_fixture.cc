@@ -187,6 +187,18 @@ void IncidentTest::connect_replicas(bool is_connected) {
   is_connected ? network_.connect(first, second) : network_.disconnect(first, second);
 }
 
+void IncidentTest::disconnect_from_enforcer(int index) {
+  const NodeId manager = make_node('a', Role::kManager, std::to_string(index));
+  const NodeId enforcer = make_node('a', Role::kEnforcer, "0");
+  if (network_.get_transport(enforcer).get_peer_status(manager))
+    network_.disconnect(manager, enforcer);
+}
+
+void IncidentTest::partition_replicas() {
+  connect_replicas(false);
+  disconnect_from_enforcer(1);
+}
+
 void IncidentTest::edit_answers(char member, const AnswerEditor& editor,
                                 const QueryEditor& query_editor) {
   network_.set_interceptor([asn = get_asn(member), editor, query_editor, sample_count = size_t{0},

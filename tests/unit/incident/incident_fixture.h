@@ -56,7 +56,11 @@ class IncidentTest : public testing::Test {
   // `end` is "LINK@MEMBER". A probe always starts with an empty disk.
   void start_probe(const std::string& end);
   void kill_probe(const std::string& end);
+  // The enforcer still passes the registers on between disconnected replicas.
   void connect_replicas(bool is_connected);
+  void disconnect_from_enforcer(int index);
+  // Cuts replica 1 from the other one and from the enforcer.
+  void partition_replicas();
   // Alters and signs again each answer of `member` to a query. `query_editor` alters the queries
   // that it receives, which requires that it relays none.
   void edit_answers(char member, const AnswerEditor& editor, const QueryEditor& query_editor = {});

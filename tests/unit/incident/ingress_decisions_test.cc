@@ -77,7 +77,7 @@ TEST_F(AuditRouteTest, RevocationDuringPartitionHasOneRecord) {
 TEST_F(IngressDecisionTest, RevocationOutlastsMergeAndTakeover) {
   policies_['c'].revocation_hold = 1s;
   start_alliance();
-  connect_replicas(false);
+  partition_replicas();
   ASSERT_TRUE(submit_alert(make_alert(), 0));
   kill_manager('a', 0);
   add_flow(kFromC, 2000);

@@ -18,7 +18,7 @@ TEST_F(IncidentTest, RefusesForeignPrefixAndInvalidRate) {
 
 TEST_F(IncidentTest, StaleReplicaDoesNotDenyAcknowledgedIncident) {
   start_alliance();
-  connect_replicas(false);
+  partition_replicas();
   open_incident();
   EXPECT_EQ(close_incident(1).error().code, ErrorCode::kUnavailable);
   connect_replicas(true);
@@ -81,7 +81,7 @@ TEST_F(IncidentTest, IsolatedReplicaSendsClientToAnother) {
 TEST_F(IncidentTest, DuplicatesMergeAndCloseTogether) {
   start_alliance();
   add_flow(kFromC, 2000);
-  connect_replicas(false);
+  partition_replicas();
   open_incident();
   const std::string duplicate_id = submit_alert(make_alert(), 1)->incident.id;
   EXPECT_NE(duplicate_id, id_);
@@ -116,7 +116,7 @@ TEST_F(IncidentTest, DriverRestoresARateThatAnotherDriverChanged) {
   open_incident();
   run_for(1s);
   const double rate_pps = get_rule("c-edge").rate.pps;
-  connect_replicas(false);
+  partition_replicas();
   get_service(1).set_tolerated_rate(id_, {1000}, "test", [](const auto&) {});
   for (int step = 0; step < 3000 && get_rule("c-edge").rate.pps < 500; ++step) run_for(10ms);
   ASSERT_GE(get_rule("c-edge").rate.pps, 500);

@@ -21,7 +21,7 @@ TEST_F(IncidentTest, RestartedStandbyDoesNotDisplaceDriver) {
 TEST_F(IncidentTest, MergeKeepsFindingsOfDuplicate) {
   start_alliance();
   add_flow(kFromC, 2000);
-  connect_replicas(false);
+  partition_replicas();
   // The clock offset makes the working incident rank after the other replica's.
   get_manager_loop('a', 1).set_wall_clock_offset(-60s);
   open_incident();
@@ -202,7 +202,8 @@ TEST_P(RepeatedAlertTest, SlowReplicationCausesNoSecondFirstRound) {
   network_.set_interceptor([&](const NodeId& sender, const NodeId&, wire::Envelope& message) {
     if (message.delegation().upstream_asns_size() == 1) origins.insert(sender);
     return sender.asn != get_asn('d') &&
-           (!message.has_replica_sync() || loop_.now() > replication_time);
+           ((!message.has_replica_sync() && !message.has_register_sync()) ||
+            loop_.now() > replication_time);
   });
   get_service(GetParam()).submit_alert(make_alert(), nullptr);
   run_for(100ms);

@@ -1,0 +1,175 @@
+#include "incident/incident_store.h"
+
+#include <ranges>
+
+#include "common/text.h"
+
+namespace bifrost {
+namespace {
+
+// An alert and a close for each closed identifier that is kept.
+constexpr size_t kMaxClosedTargetRegisterCount = 2 * kMaxClosedRecordCount;
+// Spreads the cost of a search for the oldest ones.
+constexpr size_t kTargetPruningStepCount = 1024;
+
+}  // namespace
+
+IncidentStore::IncidentStore(EventLoop& loop, RegisterStore& registers, EventLog& log,
+                             Handlers handlers)
+    : loop_(loop), registers_(registers), log_(log), handlers_(std::move(handlers)) {
+  registers.subscribe(kIncidentKeyPrefix, [this](std::span<const wire::Register> changes) {
+    std::set<std::string> closed_ids;
+    for (const wire::Register& change : changes) {
+      if (const IncidentRecord* closed = catalog_.apply_incident_register(change))
+        closed_ids.insert(closed->id);
+    }
+    for (const std::string& id : closed_ids) {
+      if (const IncidentRecord* closed = catalog_.find_record(id)) handlers_.on_close(*closed);
+    }
+    handlers_.on_change();
+  });
+  registers.subscribe(kTargetKeyPrefix, [this](std::span<const wire::Register> changes) {
+    for (const wire::Register& change : changes)
+      handlers_.on_target_register(change.key(), catalog_.apply_target_register(change));
+    handlers_.on_change();
+  });
+  log.subscribe([this](const wire::Event& event) {
+    if (!event.has_incident()) return;
+    importer_.import_event(event);
+    catalog_.apply_event(event);
+    handlers_.on_change();
+  });
+}
+
+Result<const IncidentRecord*> IncidentStore::find_incident(const std::string& id) const {
+  if (const IncidentRecord* incident = catalog_.find_primary(id)) return incident;
+  if (log_.get_state() != HistoryState::kCurrent) {
+    return make_error(ErrorCode::kUnavailable,
+                      "this replica knows no incident {}, but another replica may have it",
+                      quote_text(id));
+  }
+  return make_error(ErrorCode::kNotFound, "there is no incident {}", quote_text(id));
+}
+
+wire::Event IncidentStore::make_event(wire::IncidentEvent change, const std::string& actor) const {
+  wire::Event event;
+  event.set_actor(actor);
+  event.set_unix_ms(to_unix_ms(loop_.wall_now()));
+  change.mutable_register_copies();
+  *event.mutable_incident() = std::move(change);
+  return event;
+}
+
+IncidentStore::Change IncidentStore::prepare_change(wire::IncidentEvent change,
+                                                    const std::string& actor,
+                                                    Version version) const {
+  Change result{make_event(std::move(change), actor), version};
+  result.writes = list_register_writes(catalog_, result.event, version);
+  return result;
+}
+
+bool IncidentStore::is_outdated(const Change& change) const {
+  return std::ranges::any_of(change.writes, [&](const RegisterWrite& write) {
+    const wire::Register* current = registers_.find_register(write.key);
+    return current != nullptr &&
+           (get_version(*current) > change.version ||
+            (get_version(*current) == change.version && current->value() != write.value));
+  });
+}
+
+void IncidentStore::write_registers(const Change& change) {
+  std::vector<RegisterWrite> writes = change.writes;
+  remove_outdated_writes(registers_, change.version, writes);
+  if (writes.empty()) return;
+  const bool was_writing = std::exchange(is_writing_, true);
+  std::ignore = registers_.write(change.version, std::move(writes), nullptr);
+  is_writing_ = was_writing;
+}
+
+void IncidentStore::apply_change(Change change, EventLog::AppendCallback on_logged) {
+  write_registers(change);
+  for (RegisterWrite& write : change.writes) {
+    wire::Register& copy =
+        *change.event.mutable_incident()->mutable_register_copies()->add_registers();
+    copy.set_key(std::move(write.key));
+    copy.set_time_us(change.version.time_us);
+    copy.set_writer_id(change.version.writer_id);
+    copy.set_value(std::move(write.value).value_or(""));
+  }
+  catalog_.apply_event(change.event);
+  log_.append_with_retry(std::move(change.event), std::move(on_logged));
+}
+
+void IncidentStore::apply_system_change(wire::IncidentEvent change) {
+  apply_change(prepare_change(std::move(change), kSystemActor, create_version()));
+}
+
+void IncidentStore::append_event(wire::IncidentEvent change, const std::string& actor) {
+  apply_change({make_event(std::move(change), actor)});
+}
+
+void IncidentStore::append_snapshot(wire::IncidentEvent snapshot) {
+  log_.append(make_event(std::move(snapshot), kSystemActor), nullptr);
+}
+
+void IncidentStore::delete_target_register(const std::string& key) {
+  if (const TargetEntry* entry = catalog_.get_target_table().find_entry(key))
+    delete_register(registers_, std::string(key), entry->version);
+}
+
+void IncidentStore::confirm_changes(std::function<void(Result<Durability>)> on_done) {
+  struct Replies {
+    std::optional<Result<int>> copy_count;
+    std::optional<Result<WriteOutcome>> outcome;
+  };
+  const auto replies = std::make_shared<Replies>();
+  const auto finish = [replies, on_done = std::move(on_done)] {
+    if (!replies->copy_count || !replies->outcome) return;
+    on_done(replies->copy_count->map([&](int copy_count) {
+      return Durability{copy_count, replies->outcome->value_or(WriteOutcome{})};
+    }));
+  };
+  log_.flush([replies, finish](Result<int> copy_count) {
+    replies->copy_count = std::move(copy_count);
+    finish();
+  });
+  std::ignore = registers_.write({}, {}, [replies, finish](Result<WriteOutcome> outcome) {
+    replies->outcome = std::move(outcome);
+    finish();
+  });
+}
+
+void IncidentStore::delete_old_registers() {
+  for (const std::string& id : catalog_.list_expired_ids()) {
+    const std::string prefix = kIncidentKeyPrefix + id + "/";
+    std::vector<std::pair<std::string, Version>> expired;
+    for (auto next = registers_.get_registers().lower_bound(prefix);
+         next != registers_.get_registers().end() && next->first.starts_with(prefix); ++next) {
+      if (next->second.has_value()) expired.emplace_back(next->first, get_version(next->second));
+    }
+    // An opening without its close would be an open incident.
+    for (const auto& [key, version] : expired | std::views::reverse)
+      delete_register(registers_, key, version);
+  }
+  delete_old_target_registers();
+}
+
+// A close is newer than the alerts that it has ended, so it outlasts them.
+void IncidentStore::delete_old_target_registers() {
+  const auto& entries = catalog_.get_target_table().get_entries();
+  if (entries.size() <= std::max(kMaxClosedTargetRegisterCount, next_pruning_size_)) return;
+  std::set<Prefix> open_destinations;
+  for (const IncidentRecord* record : catalog_.get_open_records())
+    open_destinations.insert(record->filter.destination);
+  std::vector<std::pair<Version, std::string>> closed;
+  for (const auto& [key, entry] : entries) {
+    if (!open_destinations.contains(entry.target.filter.destination))
+      closed.emplace_back(entry.version, key);
+  }
+  std::ranges::sort(closed, std::greater<>{});
+  for (const auto& [version, key] : closed | std::views::drop(kMaxClosedTargetRegisterCount))
+    delete_register(registers_, key, version);
+  next_pruning_size_ = entries.size() + kTargetPruningStepCount;
+}
+
+}  // namespace bifrost

@@ -1,0 +1,48 @@
+#include "incident/view_builder.h"
+
+#include "incident/detector_holds.h"
+#include "incident/findings/merged_findings.h"
+
+namespace bifrost {
+
+IncidentView build_incident_view(const IncidentStore& store, const IncidentSupervisor& supervisor,
+                                 const IncidentRecord& primary, bool includes_history) {
+  const IncidentCatalog& catalog = store.get_catalog();
+  IncidentView view = build_stored_view(catalog, primary);
+  supervisor.fill_view(primary, view, includes_history);
+  if (!includes_history) view.rate_history = {};
+  for (const IncidentRecord* aggregate : catalog.find_member_aggregates(primary)) {
+    if (catalog.find_primary(aggregate->id) == &primary) continue;
+    IncidentView aggregate_view;
+    if (const IncidentReplica* replica = supervisor.find_replica(aggregate->id))
+      replica->fill_view(aggregate_view, false);
+    add_missing_limits(aggregate_view.findings, view.findings);
+  }
+  const auto is_stored = [&](const EventPosition& position) {
+    return store.get_log().is_stored(position.writer_id, position.sequence);
+  };
+  if (primary.closure && catalog.find_final_state(primary) != nullptr &&
+      std::ranges::none_of(primary.closing_positions, is_stored)) {
+    view.is_closing = true;
+    view.closed_at.reset();
+  }
+  for (const TargetEntry* silence :
+       catalog.get_target_table().list_at(RegisterKind::kSilence, primary.filter.destination)) {
+    if (silence->value.timed_silence().incident_id() == primary.id)
+      view.silenced_until = get_silence_end_time(silence->value.timed_silence());
+  }
+  set_displayed_vector(catalog, primary, view);
+  PrefixSettings prefix =
+      resolve_prefix_settings(supervisor.get_prefix_settings(), view.filter.destination);
+  view.capacity = prefix.capacity;
+  view.link_capacity = prefix.link_capacity;
+  view.exempt_sources = std::move(prefix.exempt_sources);
+  const std::optional<PacketRate> rate = primary.closure
+                                             ? primary.closure->value.tolerated_rate
+                                             : catalog.get_tolerated_rates(primary).rate;
+  view.is_rate_automatic = !rate;
+  if (rate) view.findings.set_tolerated_pps(rate->pps);
+  return view;
+}
+
+}  // namespace bifrost
