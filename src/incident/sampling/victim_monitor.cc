@@ -100,14 +100,16 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
   }
   survey_points(
       get_points(wire::DIRECTION_OUT), request_.max_sample_count, [this](const Survey& outbound) {
-        const bool has_unprobed_edge = std::ranges::any_of(
-            probes_.get_links(), [](const Link& link) { return link.is_edge() && !link.probe; });
+        // The flood may leave on an unprobed link, or end at a scrubber.
+        const bool may_miss_flood = std::ranges::any_of(probes_.get_links(), [](const Link& link) {
+          return link.is_scrubber() || (link.is_edge() && !link.probe);
+        });
         if (outbound.failure_count > 0) failure_time_ = loop_.now();
         victim_links_.clear();
         for (const auto& [point, response] : outbound.responses) {
           if (has_traffic(response)) victim_links_.insert(point.first);
         }
-        if (!has_unprobed_edge && !has_inbound_surplus_ &&
+        if (!may_miss_flood && !has_inbound_surplus_ &&
             (request_.end_time ? covers_history(outbound)
                                : failure_time_ < end_time_ && outbound.offered_pps > 0)) {
           return finish_outbound_measurement(outbound);
