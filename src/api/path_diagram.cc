@@ -33,7 +33,7 @@ MemberGraph build_graph(const Json& links) {
   for (const Json& link : links) {
     const uint32_t asn = link.at("asn");
     const bool is_inbound = link.at("direction") == "in";
-    if (!link.contains("peer_asn")) {
+    if (link.value("peer_asn", 0U) == 0) {
       (is_inbound ? graph[asn].entries : graph[asn].exits).push_back(&link);
       continue;
     }
