@@ -10,8 +10,8 @@
 #include "incident/planning/current_rates.h"
 #include "incident/planning/limit_overlaps.h"
 #include "incident/planning/observations.h"
+#include "incident/planning/query_order.h"
 #include "incident/sampling/link_sample_request.h"
-#include "lease/limit_request.h"
 #include "trace/surveying_requester.h"
 #include "trace/validation.h"
 
@@ -68,6 +68,10 @@ void IncidentDriver::inherit_findings(const wire::IncidentFindings& findings,
   victim_.offered_pps = findings.delivered_pps();
   if (findings.is_pulsed()) first_pause_time_ = TimePoint::min();
   if (findings.has_saturation_pps()) profile_.saturation_pps = findings.saturation_pps();
+  for (const auto& [vector, pps] : findings.service_capacities_pps()) {
+    if (wire::Vector_IsValid(static_cast<int>(vector)))
+      capacity_.services[static_cast<Vector>(vector)] = {pps, true};
+  }
 }
 
 void IncidentDriver::update_settings(IncidentSettings settings) {
@@ -75,6 +79,8 @@ void IncidentDriver::update_settings(IncidentSettings settings) {
       settings.filter != settings_.filter || settings.exempt_sources != settings_.exempt_sources;
   settings_ = std::move(settings);
   lease_controller_.apply_settings(settings_);
+  capacity_.packet_rate = settings_.capacity;
+  capacity_.line_rate = settings_.link_capacity;
   if (!has_new_scope) return;
   own_stream_.schedule.reset_backoff();
   own_stream_.schedule.request_round();
@@ -118,6 +124,14 @@ wire::IncidentFindings IncidentDriver::get_findings() const {
   findings.set_is_pulsed(first_pause_time_ == TimePoint::min() || flood_time_ > first_pause_time_);
   findings.set_is_flooded(std::max(flood_time_, verdict_time_) > now - kEvidenceWindow);
   if (profile_.saturation_pps) findings.set_saturation_pps(*profile_.saturation_pps);
+  for (const auto& [vector, service] : capacity_.services) {
+    if (service.is_saturated)
+      (*findings.mutable_service_capacities_pps())[vector] = service.served_pps;
+  }
+  findings.set_requester_mode(settings_.mode);
+  findings.set_verdict_policy(settings_.verdict_policy);
+  findings.set_overload_cause(overload_.cause);
+  if (overload_.capacity_fraction) findings.set_capacity_fraction(*overload_.capacity_fraction);
   findings.set_round_count(rounds_.get_round_count());
   findings.set_used_sample_count(rounds_.get_sample_count());
   findings.set_unused_sample_count(offered_samples_.get_unused_count());
@@ -338,6 +352,7 @@ void IncidentDriver::handle_measurement(SampleStream* stream, Measurement measur
   if (auto profile = std::exchange(measurement.profile, std::nullopt);
       profile && stream == &own_stream_) {
     update_profile(std::move(*profile), measurement.is_complete);
+    update_service_capacities(*stream->unsent_samples, profile_, capacity_.services);
   }
   if (measurement.is_available) {
     const TimePoint now = loop_.now();
@@ -382,6 +397,8 @@ void IncidentDriver::update_profile(VictimProfile profile, bool is_complete) {
   lease_controller_.set_verified_sources(normal.verified_sources);
   profile.update_saturation(profile_.saturation_pps);
   profile_ = std::move(profile);
+  capacity_.background = measure_background(profile_.normal, settings_.filter);
+  capacity_.peak_syn_answer_pps = profile_.peak_answered_pps;
 }
 
 // A new entry, a pulse or a changed signature shows first as a rise at the victim.
@@ -444,6 +461,11 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
   if (&stream == &history_stream_)
     is_useful |= stream.adopt_surplus(samples, own_stream_, earlier_flood != EarlierFlood::kNone);
   if (!is_useful) return schedule_step(loop_.now());
+  std::vector<TrafficRate> group_rates;
+  if (&stream == &own_stream_) {
+    group_rates = measure_group_rates(stream.groups, samples, limited);
+    enable_rate_tests(capacity_, group_rates, stream.groups);
+  }
   for (const TrafficGroup& group : stream.groups) {
     // A partial profile may lack a whole vector that is normal.
     if (!group.is_signature || samples.samples.empty() ||
@@ -461,7 +483,8 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
     stream.adopt_rate_tests(own_stream_, victim_.is_complete);
   RoundRequest request = build_request(is_urgent(stream) && stream.schedule.expects_progress());
   if (&stream == &own_stream_ && may_send_limit_request()) {
-    request.limit_request = encode_limit_request(samples, stream.groups, get_figures());
+    request.limit_request = build_query_order(samples, stream.groups, group_rates, get_figures(),
+                                              capacity_, settings_.verdict_policy);
     *request.limit_request->mutable_merged_incident_ids() =
         lease_controller_.list_other_ids(request.incident_id);
     lease_controller_.add_revocations(*request.limit_request);
@@ -511,12 +534,13 @@ EarlierFlood IncidentDriver::get_earlier_flood(const SampleStream& stream) const
 // A member that decides by itself knows neither a close, the operator's choices nor an aggregate's
 // hosts.
 bool IncidentDriver::may_send_limit_request() const {
+  if (settings_.mode != wire::REQUESTER_MODE_AUTOMATIC || has_harmful_rule_) return false;
   if (!settings_.members.is_whole_alliance() || !settings_.legacy_vector_ids.empty()) return false;
   return !callbacks_.may_lack_close() && settings_.hosts.empty() &&
          settings_.aggregate_leases.empty() &&
          std::ranges::all_of(settings_.link_overrides, [](const auto& choice) {
            return choice.mode() != wire::IncidentEvent::LinkOverride::MODE_LIFTED &&
-                  !choice.has_rate_pps();
+                  !choice.has_rate_pps() && !choice.has_rate_bps();
          });
 }
 
@@ -664,7 +688,7 @@ FloodFigures IncidentDriver::get_figures() const {
   const double observed_pps = victim_pps > 0 ? 0 : get_pps(settings_.observed_rate).value_or(0);
   const double signature_pps = leases_.sum_peak_pps([&](const LeaseKey& key) {
     const auto group = std::ranges::find(own_stream_.groups, key.rule, &TrafficGroup::filter);
-    return group != own_stream_.groups.end() && group->is_signature &&
+    return group != own_stream_.groups.end() && is_separable(*group) &&
            leases_.find_enforced_lease({key.link, key.rule}) != nullptr;
   });
   return {.victim_pps = victim_pps,
@@ -690,8 +714,24 @@ bool IncidentDriver::reconcile_limits() {
   }
   offered_stream_.adopt_handshakes(own_stream_);
   const FloodFigures figures = get_figures();
-  LimitPlan plan = plan_limits({settings_, streams_, counts_, leases_, figures, now,
-                                aggregate_scope_.list_narrowed_rules()});
+  LimitPlan plan = plan_limits(
+      {settings_,
+       streams_,
+       counts_,
+       leases_,
+       figures,
+       now,
+       aggregate_scope_.list_narrowed_rules(),
+       capacity_,
+       {victim_.offered_pps, compute_line_rate({victim_.offered_pps}, {victim_.offered_bps}).bps}});
+  if (plan.overload.cause != overload_.cause && plan.overload.cause != wire::OVERLOAD_CAUSE_NONE) {
+    spdlog::info("incident {}: the victim is at its capacity: {}", settings_.id,
+                 to_string(plan.overload.cause));
+  }
+  overload_ = plan.overload;
+  has_harmful_rule_ =
+      std::ranges::count(plan.proposals | std::views::values, wire::PROPOSAL_REASON_HARMFUL,
+                         &wire::IncidentFindings::Proposal::reason) > 0;
   // The samples' mean rates understate a young flood, so that some of its vectors look normal.
   double sampled_pps = 0;
   for (const LinkTraffic& total : own_stream_.found.totals) sampled_pps += total.delivered_pps;

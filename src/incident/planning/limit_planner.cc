@@ -74,8 +74,9 @@ DesiredLimits reconcile_leases(const PlanInput& input, const Verdicts& verdicts,
   for (auto& [key, desired] : limits) {
     list_replaceable_leases(input, verdicts, lease_index, key, desired);
     const LinkOverride* choice = find_override(input, key);
-    desired.has_operator_rate = choice != nullptr && !desired.limit.has_classes() &&
-                                choice->rate_pps() == desired.limit.rate_pps();
+    desired.has_operator_rate =
+        choice != nullptr && !desired.limit.has_classes() &&
+        (choice->has_rate_bps() || choice->rate_pps() == desired.limit.rate_pps());
   }
   return limits;
 }

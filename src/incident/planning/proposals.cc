@@ -18,10 +18,6 @@ double get_earlier_peak_pps(std::optional<double> ceiling_pps) {
   return std::max(0.0, ceiling_pps.value_or(0) - kCeilingMarginPps) / 2;
 }
 
-double estimate_dropped_pps(const DesiredLimit& desired) {
-  return std::max(0.0, desired.flood_pps - desired.limit.rate_pps());
-}
-
 // Returns the destination's legitimate rate in the unit of its links' peaks, whose sum exceeds its
 // own peak.
 double estimate_legitimate_pps(const PlanInput& input) {
@@ -41,15 +37,11 @@ double estimate_legitimate_pps(const PlanInput& input) {
   return total_pps;
 }
 
-struct HarmBasis {
-  double legitimate_pps = 0;
-  double dropped_pps = 0;  // By all rules.
-};
-
-// Without limits, the victim drops the excess over its budget, clients and flood alike. Each rule
-// saves its part of that loss. Failed handshakes cost more than their rate shows.
+// Without the rule, the victim drops the excess over its budget, clients and flood alike. The other
+// rules are assumed to bring the load no lower than the budget, which errs toward ordering this
+// one. Failed handshakes cost more than their rate shows.
 bool loses_more_than_it_saves(const PlanInput& input, const Verdicts& verdicts,
-                              const HarmBasis& basis, const LimitKey& key,
+                              double legitimate_pps, const LimitKey& key,
                               const DesiredLimit& desired) {
   const auto found = verdicts.assessments.find(key);
   if (found == verdicts.assessments.end() || input.figures.tolerated_pps ||
@@ -62,9 +54,14 @@ bool loses_more_than_it_saves(const PlanInput& input, const Verdicts& verdicts,
   if (!load_fraction || !desired.legitimate_loss) return false;
   const double lost_pps =
       *desired.legitimate_loss * get_earlier_peak_pps(assessment.traffic.ceiling_pps);
-  const double saved_pps = basis.legitimate_pps * (1 - 1 / std::max(1.0, *load_fraction)) *
-                           estimate_dropped_pps(desired) / std::max(1.0, basis.dropped_pps);
-  return lost_pps > kMinHarmFactor * saved_pps + kMinHarmFraction * basis.legitimate_pps;
+  const SampleStream& stream = *assessment.stream;
+  const double group_pps =
+      input.load.group_rates.at(stream.source)[assessment.group - stream.found_groups.data()].pps;
+  const double dropped_fraction =
+      std::max(0.0, desired.flood_pps - desired.limit.rate_pps()) / std::max(1.0, group_pps);
+  const double unlimited_fraction = std::min(*load_fraction, 1 + *load_fraction * dropped_fraction);
+  const double saved_pps = legitimate_pps * (1 - 1 / std::max(1.0, unlimited_fraction));
+  return lost_pps > kMinHarmFactor * saved_pps + kMinHarmFraction * legitimate_pps;
 }
 
 wire::IncidentFindings::Proposal build_proposal(const LimitKey& key, const DesiredLimit& desired,
@@ -81,11 +78,7 @@ wire::IncidentFindings::Proposal build_proposal(const LimitKey& key, const Desir
 }  // namespace
 
 Proposals withhold_limits(const PlanInput& input, const Verdicts& verdicts, DesiredLimits& limits) {
-  HarmBasis basis;
-  if (!input.load.group_rates.empty()) basis.legitimate_pps = estimate_legitimate_pps(input);
-  for (const DesiredLimit& desired : limits | std::views::values)
-    basis.dropped_pps += estimate_dropped_pps(desired);
-
+  const double legitimate_pps = input.load.group_rates.empty() ? 0 : estimate_legitimate_pps(input);
   const wire::RequesterMode mode = input.settings.mode;
   const auto find_reason = [&](const LimitKey& key,
                                const DesiredLimit& desired) -> std::optional<wire::ProposalReason> {
@@ -95,7 +88,7 @@ Proposals withhold_limits(const PlanInput& input, const Verdicts& verdicts, Desi
       return wire::PROPOSAL_REASON_OBSERVE_MODE;
     }
     if (desired.is_manual) return std::nullopt;
-    if (loses_more_than_it_saves(input, verdicts, basis, key, desired))
+    if (loses_more_than_it_saves(input, verdicts, legitimate_pps, key, desired))
       return wire::PROPOSAL_REASON_HARMFUL;
     if (mode == wire::REQUESTER_MODE_MANUAL) return wire::PROPOSAL_REASON_MANUAL_MODE;
     return std::nullopt;

@@ -327,7 +327,7 @@ TEST_F(OverlappingLimitsTest, AlternatingFloodsThatJoinPassToleratedRate) {
   EXPECT_LT(measure_total_pps(2s), 440);
 }
 
-TEST_F(OverlappingLimitsTest, KnownIssueMovedFloodLeavesHalfOfCapacityUnused) {
+TEST_F(OverlappingLimitsTest, MovedFloodGetsTheWholeCapacity) {
   for (const Path& path : {kFromC, kFromD}) add_udp_flow(path, 50);
   start_alliance();
   Flow& first = add_udp_flow(kFromC, 2000);
@@ -336,9 +336,7 @@ TEST_F(OverlappingLimitsTest, KnownIssueMovedFloodLeavesHalfOfCapacityUnused) {
   run_for(10s);
   std::swap(first.pps, second.pps);
   run_for(30s);
-  const double delivered_pps = measure_total_pps();
-  ASSERT_GT(delivered_pps, 480);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(delivered_pps, 800), "delivered_pps");
+  EXPECT_NEAR(measure_total_pps(), 1000, 100);
 }
 
 TEST_F(OverlappingLimitsTest, OutboundOfferedRateExcludesTransit) {

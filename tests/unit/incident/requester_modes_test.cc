@@ -1,0 +1,65 @@
+// The verdict policy and the modes of a prefix, through whole incidents.
+#include "tests/unit/incident/incident_fixture.h"
+
+namespace bifrost {
+namespace {
+
+class PrefixPolicyTest : public IncidentTest {
+ protected:
+  // Starts 1,000 pps of UDP clients and then a flood with a signature, both through c-edge.
+  Flow& start_flood(double pps, const PrefixSettings& settings) {
+    add_flow(kFromC, 1000).spec.vector = wire::VECTOR_UDP;
+    start_alliance();
+    apply_settings(settings);
+    run_for(5s);
+    Flow& flood = add_flow(kFromC, pps);
+    flood.spec.vector = wire::VECTOR_UDP;
+    flood.spec.headers.payload_size = 900;
+    open_incident({.filter = {make_alert().filter.destination, wire::VECTOR_UDP}});
+    return flood;
+  }
+
+  void apply_settings(PrefixSettings settings) {
+    settings.prefix = make_alert().filter.destination;
+    for (const int index : {0, 1}) get_service(index).set_prefix_settings({settings});
+  }
+};
+
+TEST_F(PrefixPolicyTest, GateProposesASmallFloodAndLimitsItOnceItExceedsTheBudget) {
+  Flow& flood = start_flood(300, {.verdict_policy = wire::VERDICT_POLICY_GATED});
+  expect_limits_throughout({}, 15s);
+  EXPECT_EQ(flood.dropped_count, 0);
+  EXPECT_EQ(get_links(get_view().findings.undecided_entries()), Names{"c-edge"});
+  EXPECT_EQ(get_view(1).findings.proposals_size(), 1);
+  flood.pps = 3000;
+  run_for(5s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+  EXPECT_LT(measure_delivered_pps(flood, 5s), 0.01 * flood.pps);
+}
+
+TEST_F(PrefixPolicyTest, OrderedProposalSurvivesATakeover) {
+  const Flow& flood = start_flood(300, {.verdict_policy = wire::VERDICT_POLICY_GATED});
+  run_for(5s);
+  override_link("c-edge", LinkOverride::MODE_ORDERED);
+  run_for(2s);
+  kill_manager('a', 0);
+  expect_limits_throughout({"c-edge"}, 100s);
+  EXPECT_LT(measure_delivered_pps(flood, 5s), 0.02 * flood.pps);
+}
+
+TEST_F(PrefixPolicyTest, ModeChangesApplyToAnOpenIncident) {
+  const Flow& flood = start_flood(3000, {.mode = wire::REQUESTER_MODE_MANUAL});
+  expect_limits_throughout({}, 10s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+  EXPECT_EQ(flood.dropped_count, 0);
+  for (const auto mode : {wire::REQUESTER_MODE_AUTOMATIC, wire::REQUESTER_MODE_OBSERVE,
+                          wire::REQUESTER_MODE_AUTOMATIC}) {
+    apply_settings({.mode = mode});
+    run_for(5s);
+    EXPECT_NEAR(measure_delivered_pps(flood, 5s) / flood.pps,
+                mode == wire::REQUESTER_MODE_OBSERVE ? 1 : 0, 0.05);
+  }
+}
+
+}  // namespace
+}  // namespace bifrost
