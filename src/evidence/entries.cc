@@ -437,84 +437,6 @@ void scale_expected_handshakes(std::map<EntryKey, EntryCandidate>& candidates) {
   }
 }
 
-// Closed ports and unused addresses send no SYN-ACK, so the handshakes do not represent their SYNs.
-void measure_unserved_syns(const std::deque<Round>& rounds, std::span<const TrafficGroup> groups,
-                           double pps_per_packet, std::map<EntryKey, EntryCandidate>& candidates) {
-  // With fewer handshakes, a service that answers may have none among the samples.
-  constexpr size_t kMinHandshakesPerService = 8;
-  constexpr double kCountMargin = 3;
-  using Service = std::pair<IpAddress, std::optional<uint16_t>>;
-  const auto get_service = [](const Sample& sample) {
-    return Service(sample.input.get_destination(), sample.input.get_destination_port());
-  };
-  std::map<Service, size_t> answering_services;  // With their handshake counts.
-  size_t handshake_count = 0;
-  double syn_count = kCountMargin;
-  for (const Round& round : rounds) {
-    const WeightedSamples& samples = round.result->get_samples();
-    for (size_t index = 0; index < samples.samples.size(); ++index) {
-      if (!matches_vector(samples.samples[index].input, wire::VECTOR_TCP_SYN)) continue;
-      if (samples.details[index].uniform_weight > 0) ++syn_count;
-      if (samples.details[index].handshake == Handshake::kUnknown) continue;
-      ++answering_services[get_service(samples.samples[index])];
-      ++handshake_count;
-    }
-  }
-  if (handshake_count <= kMinHandshakesPerService * answering_services.size()) return;
-
-  struct UnservedSyns {
-    std::set<Service> services;  // At most kMinGroupSampleCount.
-    double sample_count = 0;
-    double pps = 0;
-    // The link's completed handshakes, and those of them at services with few handshakes.
-    size_t complete_count = 0;
-    size_t sparse_complete_count = 0;
-  };
-  std::map<std::pair<EntryKey, size_t>, UnservedSyns> unserved;  // By entry and group.
-  for (const Round& round : rounds) {
-    const WeightedSamples& samples = round.result->get_samples();
-    for (const auto& [key, attribution] : round.attributions) {
-      if (key.kind > EntryKind::kReentry) continue;
-      for (const uint32_t index : attribution.samples) {
-        const Sample& sample = samples.samples[index];
-        const double weight = samples.details[index].uniform_weight;
-        if (!matches_vector(sample.input, wire::VECTOR_TCP_SYN)) continue;
-        const bool is_complete = samples.details[index].handshake == Handshake::kComplete;
-        if (!is_complete && (weight == 0 || answering_services.contains(get_service(sample))))
-          continue;
-        const std::optional<size_t> group_index = find_group(groups, samples.get_packet(index));
-        if (!group_index) continue;
-        UnservedSyns& syns = unserved[{{key.link}, *group_index}];
-        if (is_complete) {
-          ++syns.complete_count;
-          if (answering_services.at(get_service(sample)) <= kMinHandshakesPerService)
-            ++syns.sparse_complete_count;
-          continue;
-        }
-        if (syns.services.size() < kMinGroupSampleCount) syns.services.insert(get_service(sample));
-        ++syns.sample_count;
-        syns.pps += weight * pps_per_packet;
-      }
-    }
-  }
-  double served_count = syn_count;
-  for (const auto& [key, syns] : unserved) {
-    // Clients of many services also reach some that have no outcome among the samples yet.
-    if (syns.services.size() < kMinGroupSampleCount ||
-        2 * syns.sparse_complete_count > syns.complete_count) {
-      continue;
-    }
-    candidates.at(key.first).entry.traffic[key.second].unserved_pps = syns.pps;
-    // A reentering packet is counted on two links.
-    served_count = std::max(kCountMargin, served_count - syns.sample_count);
-  }
-  for (EntryCandidate& candidate : candidates | std::views::values) {
-    for (LinkTraffic& traffic : candidate.entry.traffic) {
-      if (traffic.unserved_pps > 0) traffic.client_pps *= served_count / syn_count;
-    }
-  }
-}
-
 }  // namespace
 
 FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficGroup> groups,
@@ -573,7 +495,6 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
 
   found.own_fractions = transit.get_own_fractions();
   scale_expected_handshakes(candidates);
-  measure_unserved_syns(rounds, groups, pps_per_packet, candidates);
   const LinkConfirmer confirmer(window, test);
   for (auto& [key, candidate] : candidates) {
     for (const std::vector<TimePoint>& times : candidate.complete_times) {

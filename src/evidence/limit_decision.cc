@@ -114,6 +114,15 @@ bool exceeds_crowd(const LinkTraffic& traffic, const TrafficGroup& group) {
   return traffic.get_rate_pps() > kMaxCrowdFactor * (ceiling_pps - kCeilingMarginPps) / 2;
 }
 
+// Nearly all SYNs lack an answer, but unlike a saturated victim's clients they are not
+// retransmitted. They are forged, or their answers take another route.
+bool has_unexplained_syns(const LinkTraffic& traffic, const TrafficGroup& group) {
+  constexpr double kMaxAnsweredFraction = 0.1;
+  return traffic.answered_pps > 0 &&
+         traffic.answered_pps < kMaxAnsweredFraction * traffic.delivered_pps &&
+         !traffic.has_retransmissions && exceeds_crowd(traffic, group);
+}
+
 // The link carries more than a crowd brings, and the destination has risen by half as much.
 bool explains_surplus(const LinkTraffic& traffic, const TrafficGroup& group) {
   return exceeds_crowd(traffic, group) && traffic.get_rate_pps() < 2 * group.surplus_pps;
@@ -135,6 +144,8 @@ Judgement judge_traffic(const LinkTraffic& traffic, const TrafficGroup& group) {
     return {wire::VERDICT_FLOOD, wire::VERDICT_REASON_ABOVE_CEILING};
   }
   if (completes_handshakes(traffic)) {
+    if (has_unexplained_syns(traffic, group))
+      return {wire::VERDICT_UNDECIDED, wire::VERDICT_REASON_TOO_FEW_LABELS};
     return {wire::VERDICT_LEGITIMATE, wire::VERDICT_REASON_HANDSHAKES_COMPLETE};
   }
   const bool is_above_ceiling = exceeds_ceiling(traffic, group);

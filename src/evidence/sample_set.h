@@ -43,6 +43,8 @@ struct SampleDetail {
   bool lacks_link_outcomes = false;    // A SYN from a probe that gave no handshake in this batch.
   // Below 1 if the handshakes come from other probes, which sample a smaller part of the SYNs.
   double handshake_sampling_ratio = 1;
+  // With a known handshake: the part of `handshake_weight` that the victim was seen to answer.
+  double answered_weight = 0;
   FlowLabel flow = FlowLabel::kUnknown;
   FlowKey quoted_flow = 0;  // For an ICMP error.
 };

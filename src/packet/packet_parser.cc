@@ -176,16 +176,6 @@ size_t parse_plain_ipv4_frames(std::span<const ByteSpan> frames, PacketBatch& ba
   return ttl - first_ttl;
 }
 
-// Sets the quoted flows of the last inputs of `batch`, which are those of the Ethernet `frames`.
-void add_quoted_flows(std::span<const ByteSpan> frames, PacketBatch& batch) {
-  const size_t start = batch.packet_count - frames.size();
-  for (size_t index = 0; index < frames.size(); ++index) {
-    if (!is_icmp_error(batch.inputs[start + index])) continue;
-    const auto packet = parse_packet(frames[index], LinkType::kEthernet);
-    batch.quoted_flows[start + index] = find_quoted_flow(packet->input, packet->upper_layer);
-  }
-}
-
 // The general path, for any frames.
 void append_frames(std::span<const ByteSpan> frames, LinkType link_type, PacketBatch& batch) {
   size_t count = batch.packet_count;
@@ -259,6 +249,14 @@ uint64_t PacketBatch::get_lost_count() const {
   return lost_count;
 }
 
+void add_quoted_flows(std::span<const ByteSpan> frames, size_t start, PacketBatch& batch) {
+  for (size_t index = 0; index < frames.size(); ++index) {
+    if (!is_icmp_error(batch.inputs[start + index])) continue;
+    const auto packet = parse_packet(frames[index], LinkType::kEthernet);
+    batch.quoted_flows[start + index] = find_quoted_flow(packet->input, packet->upper_layer);
+  }
+}
+
 void parse_packets(std::span<const ByteSpan> frames, LinkType link_type, PacketBatch& batch,
                    [[maybe_unused]] InstructionSet instruction_set) {
   if (link_type != LinkType::kEthernet) return append_frames(frames, link_type, batch);
@@ -268,7 +266,6 @@ void parse_packets(std::span<const ByteSpan> frames, LinkType link_type, PacketB
     size_t backoff_count = kMinFrameGroupSize;
     while (frames.size() >= kMinFrameGroupSize) {
       const size_t common_count = parse_common_frames(frames, batch, instruction_set);
-      add_quoted_flows(frames.first(common_count), batch);
       backoff_count = common_count == 0 ? 2 * backoff_count : kMinFrameGroupSize;
       const size_t general_count = std::min(frames.size() - common_count, backoff_count);
       append_frames(frames.subspan(common_count, general_count), link_type, batch);
@@ -277,7 +274,7 @@ void parse_packets(std::span<const ByteSpan> frames, LinkType link_type, PacketB
   }
 #endif
   const size_t plain_count = parse_plain_ipv4_frames(frames, batch);
-  add_quoted_flows(frames.first(plain_count), batch);
+  add_quoted_flows(frames.first(plain_count), batch.packet_count - plain_count, batch);
   append_frames(frames.subspan(plain_count), link_type, batch);
 }
 

@@ -13,4 +13,8 @@ inline constexpr size_t kMinFrameGroupSize = 8;
 size_t parse_common_frames(std::span<const ByteSpan> frames, PacketBatch& batch,
                            InstructionSet instruction_set);
 
+// Sets the quoted flows of the inputs from `start` on, which are those of the Ethernet `frames`.
+[[gnu::noinline]] void add_quoted_flows(std::span<const ByteSpan> frames, size_t start,
+                                        PacketBatch& batch);
+
 }  // namespace bifrost

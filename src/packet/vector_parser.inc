@@ -195,6 +195,11 @@ template <FrameKind kKind>
     if (!are_all_set(headers.is_common & (headers.end_offsets <= sizes))) break;
     store_inputs<kKind>(&frames[count], headers, inputs + count);
     store_low_bytes(headers.ttls, ttls + count);
+    const Column protocols = headers.input_words[0] & splat<0xff00>;
+    if (!are_all_set((protocols != splat<kProtocolIcmp << 8>)&(
+            protocols != splat<kProtocolIcmpv6 << 8>))) [[unlikely]] {
+      add_quoted_flows(frames.subspan(count, kFrameGroupSize), batch.packet_count + count, batch);
+    }
     const Column lengths = headers.upper_layer_lengths;
     max_lengths = max_lengths > lengths ? max_lengths : lengths;
   }

@@ -10,7 +10,6 @@ constexpr FlowPartition::Limits kRequestLimits{800'000, 1 << 19, 45s};
 constexpr FlowPartition::Limits kConnectionLimits{800'000, 1 << 21, 10s};
 constexpr FlowPartition::Limits kAnswerLimits{1'200'000, 1 << 21, 10s};
 constexpr Duration kBudgetPeriod = 125ms;
-constexpr uint32_t kMaxEntryPacketCount = (1 << 20) - 1;
 constexpr uint8_t kFinFlag = 0x01;
 // A segment advances the sequence numbers by at most this much.
 constexpr uint64_t kMaxSegmentSize = 9000;
@@ -44,20 +43,16 @@ uint32_t get_next_sequence(const DigestInput& segment, uint8_t flags) {
          get_tcp_data_size(segment) + ((flags & (kTcpFlagSyn | kFinFlag)) != 0 ? 1 : 0);
 }
 
-void count_entry_packet(FlowPartition::Entry& entry) {
-  if (entry.packet_count < kMaxEntryPacketCount) ++entry.packet_count;
-}
-
 // Raises `match` to `role`, if the entries of `key` in `partition` include one that `accepts`.
 void match_entries(const FlowPartition& partition, FlowKey key, TimePoint time, wire::FlowRole role,
                    const auto& accepts, FlowMatch& match) {
-  partition.visit_entries(key, time, [&](const FlowPartition::Entry& entry, double sent_pps) {
+  partition.visit_entries(key, time, [&](const FlowEntry& entry, double sent_pps) {
     match.sent_pps = std::max(match.sent_pps, sent_pps);
     match.role = std::max(match.role, accepts(entry) ? role : wire::FLOW_ROLE_SERVER);
   });
 }
 
-bool accept_entry(const FlowPartition::Entry& /*entry*/) {
+bool accept_entry(const FlowEntry& /*entry*/) {
   return true;
 }
 
@@ -70,37 +65,20 @@ void FlowPartition::start_batch(TimePoint now) {
     packet_count_ = 0;
     max_packet_count_ = size_t(limits_.max_pps * to_seconds(kBudgetPeriod));
   }
-  is_generation_due_ = generations_.empty() ||
-                       generations_.back().start <= now - kGenerationDuration ||
-                       generations_.back().entries.size() >= kMaxGenerationSize;
+  current_ = nullptr;
 }
 
-FlowPartition::Generation& FlowPartition::get_current_generation() {
-  if (std::exchange(is_generation_due_, false)) [[unlikely]] {
+void FlowPartition::select_generation() {
+  if (generations_.empty() || generations_.back().start <= now_ - kGenerationDuration ||
+      generations_.back().entries.size() >= kMaxGenerationSize) {
     const size_t expected_size = generations_.empty() ? 0 : generations_.back().entries.size();
-    while (get_entry_count() + kMaxGenerationSize >
-           limits_.max_entry_count + kMaxGenerationSize / 10)
+    while (get_entry_count() + kMaxGenerationSize > limits_.max_entry_count)
       generations_.pop_front();
-    generations_.push_back({now_, now_, decltype(Generation::entries)(0, hash_)});
-    generations_.back().entries.reserve(expected_size);
+    generations_.push_back({now_, now_, FlowMap(hash_, expected_size)});
   }
-  generations_.back().end = now_;
-  return generations_.back();
-}
-
-FlowPartition::Entry& FlowPartition::add_packet(FlowKey key) {
-  Generation& generation = get_current_generation();
-  Entry& entry = generation.entries[key];
-  if (entry.packet_count == 0) entry.start_ms = to_milliseconds(now_ - generation.start);
-  count_entry_packet(entry);
-  return entry;
-}
-
-bool FlowPartition::add_packet_if_known(FlowKey key) {
-  auto& entries = get_current_generation().entries;
-  const auto entry = entries.find(key);
-  if (entry != entries.end()) count_entry_packet(entry->second);
-  return entry != entries.end();
+  current_ = &generations_.back();
+  current_->end = now_;
+  start_ms_ = to_milliseconds(now_ - current_->start);
 }
 
 void FlowPartition::remove_generations_before(TimePoint time) {
@@ -120,8 +98,8 @@ FlowTable::FlowTable(uint64_t seed)
       connections_(kConnectionLimits, seed),
       answers_(kAnswerLimits, seed) {}
 
-void FlowTable::add_packets(const PacketBatch& batch, const PacketColumns& columns,
-                            const PrefixIndex& hosts, TimePoint now) {
+[[gnu::flatten]] void FlowTable::add_packets(const PacketBatch& batch, const PacketColumns& columns,
+                                             const PrefixIndex& hosts, TimePoint now) {
   const InputBits candidates = columns.select_sources(hosts.get_subnet_filter());
   if (!has_any_input(candidates)) return;
   for (FlowPartition* partition : {&requests_, &connections_, &answers_})
@@ -130,12 +108,20 @@ void FlowTable::add_packets(const PacketBatch& batch, const PacketColumns& colum
   if (host_seconds_.empty() || host_seconds_.back().start < second_start)
     host_seconds_.push_back({second_start, decltype(HostSecond::hosts)(0, hash_)});
   auto& counts = host_seconds_.back().hosts;
-  visit_inputs(candidates, [&](size_t index) {
+  PacketColumn<FlowKey> keys;
+  const InputBits sent = select_inputs(candidates, [&](size_t index) {
     const DigestInput& input = batch.inputs[index];
     const AddressKey source = get_source_key(input);
     if (!hosts.may_contain(source) || input.get_fragment_offset() != 0 || !hosts.contains(source))
-      return;
-    const std::optional<Vector> answered_vector = add_packet(input);
+      return false;
+    keys[index] = get_flow_key(input, FlowDirection::kSent);
+    prefetch_flow(input, keys[index]);
+    return true;
+  });
+  visit_inputs(sent, [&](size_t index) {
+    const DigestInput& input = batch.inputs[index];
+    const AddressKey source = get_source_key(input);
+    const std::optional<Vector> answered_vector = add_packet(input, keys[index]);
     if (!answered_vector) return;
     auto host = counts.find(source);
     if (host == counts.end()) {
@@ -146,53 +132,70 @@ void FlowTable::add_packets(const PacketBatch& batch, const PacketColumns& colum
   });
 }
 
-std::optional<Vector> FlowTable::add_packet(const DigestInput& sent) {
-  if (const auto flags = sent.get_tcp_flags()) return add_segment(sent, *flags);
-  if (sent.get_protocol() == kProtocolUdp && sent.get_source_port()) return add_datagram(sent);
+FlowPartition& FlowTable::get_segment_partition(uint8_t flags) {
+  if ((flags & kTcpFlagSyn) == 0) return connections_;
+  return (flags & kTcpFlagAck) == 0 ? requests_ : answers_;
+}
+
+// Covers the kinds of packets of which each may begin a flow.
+[[gnu::always_inline]] inline void FlowTable::prefetch_flow(const DigestInput& sent, FlowKey key) {
+  if (const auto flags = sent.get_tcp_flags()) {
+    get_segment_partition(*flags).prefetch(key);
+  } else if (is_dns_query(sent)) {
+    requests_.prefetch(get_request_key(key, sent));
+  } else {
+    answers_.prefetch(key);
+    connections_.prefetch(key);
+  }
+}
+
+std::optional<Vector> FlowTable::add_packet(const DigestInput& sent, FlowKey key) {
+  if (const auto flags = sent.get_tcp_flags()) return add_segment(sent, key, *flags);
+  if (sent.get_protocol() == kProtocolUdp && sent.get_source_port()) return add_datagram(sent, key);
   const bool is_icmp = sent.get_protocol() == (sent.is_ipv6() ? kProtocolIcmpv6 : kProtocolIcmp);
   if (is_icmp_error(sent)) return std::nullopt;
-  return add_answer(sent, is_icmp ? wire::VECTOR_ICMP : wire::VECTOR_ANY);
+  return add_answer(key, is_icmp ? wire::VECTOR_ICMP : wire::VECTOR_ANY);
 }
 
-std::optional<Vector> FlowTable::add_segment(const DigestInput& sent, uint8_t flags) {
+std::optional<Vector> FlowTable::add_segment(const DigestInput& sent, FlowKey key, uint8_t flags) {
   // A reset says that there is no flow.
   if ((flags & kTcpFlagRst) != 0) return std::nullopt;
-  const bool is_syn = (flags & kTcpFlagSyn) != 0;
-  const bool is_answer = is_syn && (flags & kTcpFlagAck) != 0;
-  FlowPartition& partition = is_answer ? answers_ : is_syn ? requests_ : connections_;
+  FlowPartition& partition = get_segment_partition(flags);
   if (!partition.admit_packet()) return std::nullopt;
-  partition.add_packet(get_flow_key(sent, FlowDirection::kSent)).number =
-      get_next_sequence(sent, flags);
-  return is_answer ? wire::VECTOR_TCP_SYN : wire::VECTOR_ANY;
+  partition.add_packet(key).number = get_next_sequence(sent, flags);
+  if (&partition != &answers_) return wire::VECTOR_ANY;
+  answers_.add_packet(get_socket_key(sent, FlowDirection::kSent));
+  return wire::VECTOR_TCP_SYN;
 }
 
-std::optional<Vector> FlowTable::add_datagram(const DigestInput& sent) {
+std::optional<Vector> FlowTable::add_datagram(const DigestInput& sent, FlowKey key) {
   const uint16_t remote_port = *sent.get_destination_port();
   if (is_dns_query(sent)) {
     if (!requests_.admit_packet()) return std::nullopt;
-    requests_.add_packet(get_request_key(get_flow_key(sent, FlowDirection::kSent), sent));
+    requests_.add_packet(get_request_key(key, sent));
     return wire::VECTOR_ANY;
   }
   if (is_authenticated_datagram(sent)) {
     if (!connections_.admit_packet()) return std::nullopt;
-    connections_.add_packet(get_flow_key(sent, FlowDirection::kSent)).number = 1;
+    connections_.add_packet(key).number = 1;
     return wire::VECTOR_UDP;
   }
   if (!may_be_client_port(*sent.get_source_port(), remote_port))
-    return add_answer(sent, wire::VECTOR_UDP);
+    return add_answer(key, wire::VECTOR_UDP);
   if (!connections_.admit_packet()) return std::nullopt;
-  const FlowKey key = get_flow_key(sent, FlowDirection::kSent);
-  if (connections_.add_packet_if_known(key)) return wire::VECTOR_ANY;
-  // A service therefore takes only its socket's entry and those of its first peers.
-  uint32_t& peer_count = connections_.add_packet(get_socket_key(sent, FlowDirection::kSent)).number;
-  if (++peer_count > get_max_peer_count(remote_port)) return add_answer(sent, wire::VECTOR_UDP);
+  // A service takes only its socket's entry and those of its first peers.
+  if (!connections_.has_flow(key) &&
+      ++connections_.add_packet(get_socket_key(sent, FlowDirection::kSent)).number >
+          get_max_peer_count(remote_port)) {
+    return add_answer(key, wire::VECTOR_UDP);
+  }
   connections_.add_packet(key);
   return wire::VECTOR_ANY;
 }
 
-std::optional<Vector> FlowTable::add_answer(const DigestInput& sent, Vector vector) {
+std::optional<Vector> FlowTable::add_answer(FlowKey key, Vector vector) {
   if (!answers_.admit_packet()) return std::nullopt;
-  answers_.add_packet(get_flow_key(sent, FlowDirection::kSent));
+  answers_.add_packet(key);
   return vector;
 }
 
@@ -216,15 +219,20 @@ FlowMatch FlowTable::find_match(const Sample& received) const {
 
 FlowMatch FlowTable::find_segment_match(const Sample& received, FlowKey key, uint8_t flags) const {
   const bool has_ack = (flags & kTcpFlagAck) != 0;
-  if (!has_ack && (flags & (kTcpFlagSyn | kTcpFlagRst)) != kTcpFlagRst) return {};
+  FlowMatch match;
+  if (!has_ack && (flags & kTcpFlagSyn) != 0) {
+    match_entries(answers_, get_socket_key(received.input, FlowDirection::kReceived), received.time,
+                  wire::FLOW_ROLE_SERVER, accept_entry, match);
+    return match;
+  }
+  if (!has_ack && (flags & kTcpFlagRst) == 0) return match;
   const uint32_t ack_number =
       load_big_u32(&received.input.bytes[DigestInput::kUpperLayerOffset + 8]);
   // A forger cannot know the number. A bare reset has none, and is one host's answer to one packet.
-  const auto is_acknowledged = [&](const FlowPartition::Entry& entry) {
+  const auto is_acknowledged = [&](const FlowEntry& entry) {
     const uint32_t distance = std::min(ack_number - entry.number, entry.number - ack_number);
     return !has_ack || distance <= kSequenceMargin + (entry.packet_count - 1) * kMaxSegmentSize;
   };
-  FlowMatch match;
   if ((flags & (kTcpFlagSyn | kTcpFlagRst)) != 0)
     match_entries(requests_, key, received.time, wire::FLOW_ROLE_REQUESTER, is_acknowledged, match);
   if ((flags & kTcpFlagSyn) != 0) return match;
@@ -245,15 +253,14 @@ FlowMatch FlowTable::find_datagram_match(const Sample& received, FlowKey key) co
     if (match.role != wire::FLOW_ROLE_NONE) return match;
   }
   match_entries(answers_, key, received.time, wire::FLOW_ROLE_SERVER, accept_entry, match);
-  connections_.visit_entries(
-      key, received.time, [&](const FlowPartition::Entry& flow, double sent_pps) {
-        match.sent_pps = std::max(match.sent_pps, sent_pps);
-        match.role = std::max(
-            match.role, flow.number != 0 ? wire::FLOW_ROLE_CONNECTED : wire::FLOW_ROLE_UDP_CLIENT);
-      });
+  connections_.visit_entries(key, received.time, [&](const FlowEntry& flow, double sent_pps) {
+    match.sent_pps = std::max(match.sent_pps, sent_pps);
+    match.role = std::max(
+        match.role, flow.number != 0 ? wire::FLOW_ROLE_CONNECTED : wire::FLOW_ROLE_UDP_CLIENT);
+  });
   if (match.role != wire::FLOW_ROLE_UDP_CLIENT) return match;
   connections_.visit_entries(get_socket_key(input, FlowDirection::kReceived), received.time,
-                             [&](const FlowPartition::Entry& socket, double /*sent_pps*/) {
+                             [&](const FlowEntry& socket, double /*sent_pps*/) {
                                if (socket.number > get_max_peer_count(remote_port))
                                  match.role = wire::FLOW_ROLE_SERVER;
                              });

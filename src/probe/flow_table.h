@@ -8,35 +8,17 @@
 #include <map>
 
 #include "packet/sample_batch.h"
-#include "probe/prefix_index.h"
-#include "probe/sampling_random.h"
+#include "probe/flow_map.h"
 #include "profile/flow_label.h"
 
 namespace bifrost {
-
-// Keyed, because remote senders choose a part of each key.
-struct KeyedFlowHash {
-  using is_avalanching = void;
-  uint64_t seed = 0;
-
-  size_t operator()(uint64_t key) const { return fold_product(key ^ seed, 0x9e3779b97f4a7c15); }
-  size_t operator()(AddressKey address) const {
-    return (*this)((*this)(uint64_t(address >> 64)) ^ uint64_t(address));
-  }
-};
 
 // Flows of one kind, in generations of a few seconds. A full partition drops its oldest generation.
 class FlowPartition {
  public:
   static constexpr Duration kGenerationDuration = 4s;
-  static constexpr size_t kMaxGenerationSize = 200'000;  // Takes 4 MiB.
+  static constexpr size_t kMaxGenerationSize = 190'000;  // Takes 4 MiB.
 
-  struct Entry {
-    // TCP: the next sequence number. UDP: 1 after a handshake. A socket: its count of peers.
-    uint32_t number = 0;
-    uint32_t packet_count : 20 = 0;
-    uint32_t start_ms : 12 = 0;  // Of the first packet, in its generation.
-  };
   struct Limits {
     size_t max_entry_count = 0;
     double max_pps = 0;
@@ -45,26 +27,30 @@ class FlowPartition {
 
   FlowPartition(Limits limits, uint64_t seed) : limits_(limits), hash_{seed} {}
 
-  // Call before each batch. Starts a generation if one is due, and renews the packet budget.
+  // Call before each batch. Renews the packet budget when that is due.
   void start_batch(TimePoint now);
   // Counts a packet against the budget. Returns false if the packet must be skipped.
   bool admit_packet() { return ++packet_count_ <= max_packet_count_; }
-  // These two use the current generation, and count a packet of the entry.
-  Entry& add_packet(FlowKey key);
-  bool add_packet_if_known(FlowKey key);
+  // These three use the current generation.
+  [[gnu::always_inline]] void prefetch(FlowKey key) const {
+    if (!generations_.empty()) generations_.back().entries.prefetch(key);
+  }
+  bool has_flow(FlowKey key) { return get_current_generation().entries.find_entry(key) != nullptr; }
+  FlowEntry& add_packet(FlowKey key) {
+    return get_current_generation().entries.add_packet(key, start_ms_);
+  }
   void remove_generations_before(TimePoint time);
 
-  // Calls visit(const Entry&, double sent_pps) for each generation near `time` that has `key`.
+  // Calls visit(const FlowEntry&, double sent_pps) for each generation near `time` that has `key`.
   // `sent_pps` omits the first packet.
   void visit_entries(FlowKey key, TimePoint time, const auto& visit) const {
     for (const Generation& generation : generations_) {
       if (generation.end < time - limits_.max_idle_time || generation.start > time + kMaxReplyDelay)
         continue;
-      const auto entry = generation.entries.find(key);
-      if (entry == generation.entries.end()) continue;
-      const Duration duration = generation.end - generation.start - 1ms * entry->second.start_ms;
-      visit(entry->second,
-            (entry->second.packet_count - 1) / to_seconds(std::max(duration, kMinRateDuration)));
+      const FlowEntry* entry = generation.entries.find_entry(key);
+      if (entry == nullptr) continue;
+      const Duration duration = generation.end - generation.start - 1ms * entry->start_ms;
+      visit(*entry, (entry->packet_count - 1) / to_seconds(std::max(duration, kMinRateDuration)));
     }
   }
   size_t get_entry_count() const;
@@ -76,15 +62,22 @@ class FlowPartition {
   struct Generation {
     TimePoint start;
     TimePoint end;
-    boost::unordered_flat_map<FlowKey, Entry, KeyedFlowHash> entries;
+    FlowMap entries;
   };
 
-  Generation& get_current_generation();
+  Generation& get_current_generation() {
+    if (current_ == nullptr) [[unlikely]] {
+      select_generation();
+    }
+    return *current_;
+  }
+  void select_generation();
 
   Limits limits_;
   KeyedFlowHash hash_;
   std::deque<Generation> generations_;  // Oldest first.
-  bool is_generation_due_ = true;
+  Generation* current_ = nullptr;       // Null until the batch has a packet of this partition.
+  uint32_t start_ms_ = 0;               // The batch's time in `current_`.
   TimePoint now_;
   TimePoint budget_time_ = TimePoint::min();
   size_t packet_count_ = 0;  // Since `budget_time_`.
@@ -106,7 +99,8 @@ class FlowTable {
                    TimePoint now);
   void remove_flows_before(TimePoint time);
 
-  // Returns what the destination of `received` sent on its flow, at about its time.
+  // Returns what the destination of `received` sent on its flow, at about its time. For a SYN, the
+  // role is that of a server if its address and port have answered any SYN.
   FlowMatch find_match(const Sample& received) const;
   // The same for an ICMP error at `time`.
   FlowMatch find_quoted_match(FlowKey quoted_flow, TimePoint time) const;
@@ -121,12 +115,14 @@ class FlowTable {
     boost::unordered_flat_map<AddressKey, AnswerCounts, KeyedFlowHash> hosts;
   };
 
+  FlowPartition& get_segment_partition(uint8_t flags);
+  void prefetch_flow(const DigestInput& sent, FlowKey key);
   // These return the Vector that `sent` answers, VECTOR_ANY if it is no answer, and nullopt if it
   // was skipped.
-  std::optional<Vector> add_packet(const DigestInput& sent);
-  std::optional<Vector> add_segment(const DigestInput& sent, uint8_t flags);
-  std::optional<Vector> add_datagram(const DigestInput& sent);
-  std::optional<Vector> add_answer(const DigestInput& sent, Vector vector);
+  std::optional<Vector> add_packet(const DigestInput& sent, FlowKey key);
+  std::optional<Vector> add_segment(const DigestInput& sent, FlowKey key, uint8_t flags);
+  std::optional<Vector> add_datagram(const DigestInput& sent, FlowKey key);
+  std::optional<Vector> add_answer(FlowKey key, Vector vector);
   FlowMatch find_segment_match(const Sample& received, FlowKey key, uint8_t flags) const;
   FlowMatch find_datagram_match(const Sample& received, FlowKey key) const;
 

@@ -1,6 +1,7 @@
 #include "profile/signature_selection.h"
 
 #include <cmath>
+#include <functional>
 
 #include "common/protocol_limits.h"
 #include "profile/flood_signature.h"
@@ -187,6 +188,15 @@ bool is_flood_by_values(const VectorTraffic& traffic, const TrafficFilter& signa
          is_absent_from(traffic, traffic.select_reference(signature), signature, matched);
 }
 
+// Such a signature says nothing about the unproven packets, unless they exceed a crowd.
+bool excludes_only_proven_traffic(const VectorTraffic& traffic, const TrafficFilter& signature) {
+  PacketPointers unproven = traffic.profile;
+  std::erase_if(unproven, std::mem_fn(&ObservedPacket::is_proven));
+  const double normal_pps = sum_weights(select_packets(unproven, signature));
+  return !traffic.proven.empty() && normal_pps > sum_weights(unproven) / 2 &&
+         traffic.get_rest_pps() <= 2 * kCrowdCeilingFactor * normal_pps;
+}
+
 // Keeps the accepted candidate that covers most.
 struct BestSignature {
   void consider(const std::optional<TrafficFilter>& candidate, bool may_be_new_clients = false) {
@@ -232,7 +242,8 @@ std::optional<SelectedSignature> select_signature(const VectorTraffic& traffic,
   bool may_be_crowd = false;
   if (!traffic.plain.uses_handshakes && !best.covers_half()) {
     best.pps *= 2;
-    const auto loose = find_header_signature(base, searched, normal, kMaxLooseNormalFraction);
+    auto loose = find_header_signature(base, searched, normal, kMaxLooseNormalFraction);
+    if (loose && excludes_only_proven_traffic(traffic, *loose)) loose.reset();
     may_be_crowd = loose && traffic.input.has_rates && traffic.baseline.ceiling_pps &&
                    !traffic.exceeds_ceiling(traffic.get_rest_pps(), kCrowdCeilingFactor) &&
                    traffic.matches_known_service(*loose) &&

@@ -16,15 +16,11 @@ bool is_narrower_vector(const TrafficFilter& rule, const TrafficFilter& filter) 
          rule.destination == filter.destination && may_overlap(filter, rule);
 }
 
-// A rule on all ACKs makes the link's clients look like a SYN flood.
-bool drops_acks(const PlanInput& input, const DirectedLink& link) {
-  return std::ranges::any_of(input.counts.list_rules(), [&](const auto& element) {
-    const auto& [rule_link, rule] = element;
-    TrafficFilter plain{rule.destination, wire::VECTOR_TCP_ACK};
-    if (rule.vector == wire::VECTOR_ANY) plain.vector = rule.vector;
-    plain.pattern.excluded_sources = rule.pattern.excluded_sources;
-    return rule_link == link && rule == plain;
-  });
+// A rule on all ACKs makes the link's clients look like a SYN flood. Only as many handshakes count
+// as had the chance to complete.
+void remove_dropped_handshakes(double passed_ack_fraction, LinkTraffic& traffic) {
+  const auto trial_count = uint32_t(passed_ack_fraction * traffic.get_handshake_count());
+  traffic.incomplete_count = trial_count - std::min(trial_count, traffic.complete_count);
 }
 
 }  // namespace
@@ -131,10 +127,13 @@ LinkTraffic build_traffic(const PlanInput& input, const LeaseIndex& lease_index,
   LinkTraffic traffic = entry.traffic[group_index];
   traffic.has_transit = has_transit(input.streams, entry.key.link, get_placement(entry.key.kind));
   const GroupEvidence& evidence = entry.groups[group_index];
+  const double passed_ack_fraction = input.counts.get_passed_ack_fraction(entry.key.link);
+  const bool drops_acks = passed_ack_fraction < 1;
+  if (drops_acks) remove_dropped_handshakes(passed_ack_fraction, traffic);
   const bool has_outage = input.streams.front()->shows_outage(entry.key.link, evidence, traffic);
   traffic.has_stalled_handshakes |= has_outage;
   traffic.has_final_handshakes =
-      traffic.incomplete_count > 0 && !has_outage && !drops_acks(input, entry.key.link) &&
+      traffic.incomplete_count > 0 && !has_outage && !drops_acks &&
       ((stream.source != SampleSource::kVictim && !traffic.has_retransmitted_failures) ||
        evidence.failures.end - evidence.failures.start >= kMaxAckDelay);
   const TrafficGroup& group = stream.found_groups[group_index];

@@ -37,6 +37,49 @@ bool may_be_backscatter(const DigestInput& input, const Prefix& destination) {
              : !matches_vector(input, wire::VECTOR_TCP_ACK);
 }
 
+using TcpService = std::pair<IpAddress, std::optional<uint16_t>>;
+
+TcpService get_tcp_service(const Sample& syn) {
+  return {syn.input.get_destination(), syn.input.get_destination_port()};
+}
+
+// Returns the samples that are no SYNs, and the SYNs to services without a sampled handshake.
+std::vector<size_t> list_unlabelled_samples(const WeightedSamples& samples) {
+  std::set<TcpService> answering_services;
+  for (size_t index = 0; index < samples.samples.size(); ++index) {
+    if (samples.details[index].handshake != Handshake::kUnknown)
+      answering_services.insert(get_tcp_service(samples.samples[index]));
+  }
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < samples.samples.size(); ++index) {
+    const Sample& sample = samples.samples[index];
+    if (!matches_vector(sample.input, wire::VECTOR_TCP_SYN) ||
+        (!answering_services.empty() && !answering_services.contains(get_tcp_service(sample)))) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
+// Handshakes represent the unanswered SYNs of their services, but not those of other ones.
+void remove_failed_syns_from_handshakes(WeightedSamples& samples) {
+  constexpr double kUnseenSynCount = 3;
+  double syn_count = kUnseenSynCount;
+  double failed_count = 0;
+  for (size_t index = 0; index < samples.samples.size(); ++index) {
+    const SampleDetail& detail = samples.details[index];
+    if (detail.uniform_weight > 0 &&
+        matches_vector(samples.samples[index].input, wire::VECTOR_TCP_SYN))
+      ++syn_count;
+    if (detail.flow == FlowLabel::kFailed) ++failed_count;
+  }
+  if (failed_count == 0) return;
+  for (SampleDetail& detail : samples.details) {
+    detail.handshake_weight = std::max(std::min(detail.answered_weight, detail.handshake_weight),
+                                       detail.handshake_weight * (1 - failed_count / syn_count));
+  }
+}
+
 void remove_samples_with_flows(WeightedSamples& samples) {
   const std::vector<Sample> old_samples = std::exchange(samples.samples, {});
   const std::vector<SampleDetail> old_details = std::exchange(samples.details, {});
@@ -87,7 +130,7 @@ struct FlowLabeller::Lookup {
   Prefix destination;
   Callback on_done;
   bool has_all_links = false;
-  // These four describe the samples that are no SYNs.
+  // These four describe the samples of list_unlabelled_samples().
   std::vector<size_t> indexes;
   std::vector<Sample> received;
   std::vector<FlowKey> quoted_flows;
@@ -133,11 +176,9 @@ void FlowLabeller::label_samples(WeightedSamples samples, const Prefix& destinat
                                  Callback on_done) {
   const auto lookup =
       std::make_shared<Lookup>(Lookup{std::move(samples), destination, std::move(on_done)});
-  for (size_t index = 0; index < lookup->samples.samples.size(); ++index) {
-    const Sample& sample = lookup->samples.samples[index];
-    if (matches_vector(sample.input, wire::VECTOR_TCP_SYN)) continue;
-    lookup->indexes.push_back(index);
-    lookup->received.push_back(sample);
+  lookup->indexes = list_unlabelled_samples(lookup->samples);
+  for (const size_t index : lookup->indexes) {
+    lookup->received.push_back(lookup->samples.samples[index]);
     lookup->quoted_flows.push_back(lookup->samples.details[index].quoted_flow);
     lookup->packet_counts.push_back(lookup->samples.details[index].weight);
   }
@@ -201,8 +242,12 @@ void FlowLabeller::finish_lookup(Lookup& lookup) {
       label_flows({lookup.received, lookup.quoted_flows, lookup.packet_counts, duration},
                   combine_flow_matches(lookup.received, lookup.destination, lookup.links,
                                        lookup.has_all_links));
-  for (size_t index = 0; index < labels.size(); ++index)
-    samples.details[lookup.indexes[index]].flow = labels[index];
+  for (size_t index = 0; index < labels.size(); ++index) {
+    FlowLabel& label = samples.details[lookup.indexes[index]].flow = labels[index];
+    if (matches_vector(lookup.received[index].input, wire::VECTOR_TCP_SYN))
+      label = label == FlowLabel::kUnknown ? FlowLabel::kFailed : FlowLabel::kUnknown;
+  }
+  remove_failed_syns_from_handshakes(samples);
   label_unquoted_errors(samples);
   lookup.on_done(std::move(samples));
 }

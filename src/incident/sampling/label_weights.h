@@ -11,12 +11,13 @@ namespace bifrost {
 struct LabelWeights {
   double unproven = 0;
   double proven = 0;
-  double answered = 0;  // A part of `unproven`.
+  double answered = 0;  // These two are parts of `unproven`.
+  double failed = 0;
 
   double get_unproven_fraction() const { return proven > 0 ? unproven / (unproven + proven) : 1; }
 };
 
-// By link and filter. Has only the groups with proven or answered samples on the link.
+// By link and filter. Has only the groups with labelled samples on the link.
 using LinkLabelWeights = std::map<std::pair<DirectedLink, TrafficFilter>, LabelWeights>;
 
 // The weights are rates if those of `window` are.

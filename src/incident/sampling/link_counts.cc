@@ -6,6 +6,7 @@
 #include "evidence/limit_decision.h"
 #include "evidence/link_map.h"
 #include "lease/rule.h"
+#include "packet/filter_algebra.h"
 #include "packet/filter_inclusion.h"
 
 namespace bifrost {
@@ -59,6 +60,12 @@ void keep_recent_peaks(const std::map<TrafficFilter, LinkCount>& previous_counts
   }
 }
 
+bool matches_all_acks(const TrafficFilter& rule) {
+  TrafficFilter acks{rule.destination, wire::VECTOR_TCP_ACK};
+  acks.pattern.excluded_sources = rule.pattern.excluded_sources;
+  return contains(rule, acks);
+}
+
 }  // namespace
 
 void LinkCounts::record_outcome(const RoundOutcome& outcome) {
@@ -75,6 +82,8 @@ void LinkCounts::record_outcome(const RoundOutcome& outcome) {
                      lease.state() == wire::LEASE_STATE_ANNOUNCED)) {
         member.rules.emplace_back(
             DirectedLink{asn, LinkId{lease.limit().link()}, lease.limit().direction()}, *filter);
+        if (matches_all_acks(*filter))
+          member.ack_rule_rates_pps[member.rules.back()] = lease.limit().rate_pps();
       }
     }
     for (const LinkObservation& link : outcome.result->find_member(asn)->links) {
@@ -245,6 +254,32 @@ std::optional<LinkCount> LinkCounts::find_probe_count(const MemberCounts& member
   if (counts == member.links.end()) return LinkCount{.time = member.time};
   const auto count = counts->second.find(filter);
   return count == counts->second.end() ? std::nullopt : std::optional(count->second);
+}
+
+double LinkCounts::get_passed_ack_fraction(const DirectedLink& link) const {
+  const auto member = members_.find(link.asn);
+  if (member == members_.end()) return 1;
+  const MemberCounts& counts = member->second;
+  double fraction = 1;
+  for (auto rule = counts.ack_rule_rates_pps.lower_bound({link, {}});
+       rule != counts.ack_rule_rates_pps.end() && rule->first.first == link; ++rule) {
+    const auto& [key, rate_pps] = *rule;
+    const std::optional<LinkCount> count = find_count(link, key.second, counts.time);
+    double offered_pps = count ? count->recent_peak_pps : 0;
+    // Another incident's rule has no count here.
+    if (const auto drops = counts.drops.find(key); !count && drops != counts.drops.end())
+      offered_pps = rate_pps + drops->second.pps;
+    if (offered_pps > rate_pps) fraction *= rate_pps / offered_pps;
+  }
+  return fraction;
+}
+
+bool LinkCounts::drops_acks() const {
+  return std::ranges::any_of(members_ | std::views::values, [&](const MemberCounts& member) {
+    return std::ranges::any_of(member.ack_rule_rates_pps | std::views::keys, [&](const auto& key) {
+      return get_passed_ack_fraction(key.first) < 1;
+    });
+  });
 }
 
 }  // namespace bifrost

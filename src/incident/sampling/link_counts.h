@@ -34,6 +34,9 @@ class LinkCounts {
   std::optional<double> find_ceiling(const DirectedLink& link, const TrafficFilter& filter) const;
   // The rules that any of the requester's incidents has in force, with their links.
   std::vector<std::pair<DirectedLink, TrafficFilter>> list_rules() const;
+  // The part of the clients' ACKs that those rules pass on `link`.
+  double get_passed_ack_fraction(const DirectedLink& link) const;
+  bool drops_acks() const;  // On any link.
 
  private:
   // Any router may drop a packet before its probe sees it, so a count is at least the drops.
@@ -64,6 +67,7 @@ class LinkCounts {
     DropsByRule drops;
     std::vector<std::pair<DirectedLink, TrafficFilter>> rules;
     HidingRules hiding_rules;
+    std::map<std::pair<DirectedLink, TrafficFilter>, double> ack_rule_rates_pps;
   };
 
   static DropsByRule measure_drops(Asn asn, const wire::EnforcementReport& report,

@@ -108,7 +108,9 @@ void add_samples(const wire::SampleResponse& response, size_t max_count,
          .handshake = std::ranges::binary_search(completed, index) ? Handshake::kComplete
                                                                    : Handshake::kIncomplete,
          .handshake_weight = answered_weight / static_cast<double>(answered_indexes.size()),
-         .uniform_weight = 0});
+         .uniform_weight = 0,
+         .answered_weight = get_answered_count(response, selection) /
+                            static_cast<double>(answered_indexes.size())});
     if (const auto& numbers = response.handshakes().ack_numbers();
         std::cmp_less(index, numbers.size())) {
       output.details.back().ack_number = numbers[static_cast<int>(index)];
@@ -425,6 +427,7 @@ void replace_handshakes(const Measurement& source, Measurement& measurement) {
     SampleDetail& detail = output.details[output_index];
     detail.handshake = answered.handshake;
     detail.handshake_weight = answered.handshake_weight;
+    detail.answered_weight = answered.answered_weight;
     detail.ack_number = answered.ack_number;
     detail.handshake_sampling_ratio = 1;
   }

@@ -95,6 +95,7 @@ void add_label_rates(const LinkLabelWeights& weights, std::span<const TrafficGro
     LinkTraffic& traffic = entry.traffic[index];
     traffic.proven_pps = found->second.proven;
     traffic.answered_pps = std::min(traffic.delivered_pps, found->second.answered);
+    traffic.unserved_pps = found->second.failed;
   }
 }
 

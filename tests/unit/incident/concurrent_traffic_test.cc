@@ -132,10 +132,10 @@ class AckFloodTest : public ConcurrentTrafficTest {
   }
 };
 
-TEST_F(AckFloodTest, KnownIssueSteadyTransferHidesAnAckFlood) {
+TEST_F(AckFloodTest, SteadyTransferHidesNoAckFlood) {
   add_transfer(kFromD, 1500);
   run_steady_flood();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_named_links(), Names{"c-edge"}), "Which is: {}");
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
 }
 
 TEST_F(AckFloodTest, FloodWithoutATransferIsNamed) {

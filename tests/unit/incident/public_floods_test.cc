@@ -141,7 +141,7 @@ TEST(PublicFloodTest, SignaturesCoverFloodAndSpareOrdinaryTraffic) {
     EXPECT_GE(signature_fraction, 0.9);
     const double covered_fraction = signature_fraction + rated_fraction;
     if (entry.path().filename() == "amp.TCP.reflection.SYNACK.pcap") {
-      // A known issue. The rest of this capture is steady UDP, and resets within four ceilings.
+      // A known issue. The rest is the victim's own UDP, and ICMP errors that have 6 samples.
       EXPECT_GE(covered_fraction, 0.955);
       EXPECT_NONFATAL_FAILURE(EXPECT_GE(covered_fraction, 0.97), "covered_fraction");
     } else {

@@ -246,6 +246,27 @@ TEST_F(UnansweredServicesTest, FloodToUnusedAddressesIsLimitedAlthoughItsLinksCl
   EXPECT_EQ(get_limited_links(), Names{});
 }
 
+// The parameters are the numbers of the flood's unused addresses and of the clients' hosts.
+class FewUnusedAddressesTest : public UnansweredServicesTest,
+                               public testing::WithParamInterface<std::pair<uint32_t, uint32_t>> {};
+
+TEST_P(FewUnusedAddressesTest, FloodIsLimitedBesideClientsOfAnyNumberOfHosts) {
+  add_clients(kFromC, 40).host_count = GetParam().second;
+  // Once contacted, an unused address is no header value of the flood.
+  Flow& flood = add_flow(kFromC, 8, "198.18.0.200");
+  flood.host_count = GetParam().first;
+  flood.is_answered = false;
+  start_alliance();
+  flood.pps = 1000;
+  open_subnet_incident();
+  run_for(5s);
+  expect_limits_throughout({"c-edge"}, 20s);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Targets, FewUnusedAddressesTest,
+    testing::ValuesIn<std::vector<FewUnusedAddressesTest::ParamType>>({{3, 1}, {50, 150}}));
+
 TEST_F(UnansweredServicesTest, CrowdOfManySaturatedServersIsNoFlood) {
   traffic_.victim_answer_pps = 2;
   Flow& crowd = add_clients(kFromB, 10);
@@ -297,8 +318,31 @@ TEST_F(UnansweredServicesTest, FloodToOneClosedPortGetsItsSignature) {
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
+class PlainAckRuleTest : public IncidentTest {
+ protected:
+  void limit_ack_flood() {
+    traffic_.are_answers_visible = true;
+    clients_ = &add_clients(kFromD, 100);
+    add_flow(kFromD, 100).spec.vector = wire::VECTOR_TCP_ACK;
+    start_alliance();
+    add_flow(kFromC, 3000).spec.vector = wire::VECTOR_TCP_ACK;
+    open_incident({.filter = {make_alert().filter.destination}});
+    run_for(5s);
+    ASSERT_EQ(get_rule("c-edge").match.filter.vector, wire::VECTOR_TCP_ACK);
+  }
+
+  Flow* clients_ = nullptr;
+};
+
+TEST_F(PlainAckRuleTest, SynFloodOnItsLinkIsLimited) {
+  limit_ack_flood();
+  add_flow(kFromC, 1000);
+  run_for(10s);
+  EXPECT_EQ(get_rules().size(), 2);
+}
+
 // The inbound probes see answers only to the clients. Those to forged sources take another route.
-TEST_F(IncidentTest, KnownIssueSynFloodIsLegitimateWithoutTheVictimsProbe) {
+TEST_F(IncidentTest, SynFloodWithHiddenAnswersIsUndecidedWithoutTheVictimsProbe) {
   traffic_.are_answers_visible = true;
   for (const Path& path : {kFromB, kFromC, kFromD}) add_clients(path, 20);
   start_alliance();
@@ -307,10 +351,14 @@ TEST_F(IncidentTest, KnownIssueSynFloodIsLegitimateWithoutTheVictimsProbe) {
   kill_probe("a-victim@a");
   open_incident();
   run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_named_links(), Names{"c-edge"}), "Which is: {}");
-  EXPECT_TRUE(std::ranges::any_of(get_view().findings.minor_entries(), [](const auto& entry) {
-    return entry.link() == "c-edge" && entry.verdict() == wire::VERDICT_LEGITIMATE;
-  }));
+  const wire::IncidentFindings findings = get_view().findings;
+  std::map<std::string, wire::Verdict> verdicts;
+  for (const auto* entries : {&findings.undecided_entries(), &findings.minor_entries()}) {
+    for (const auto& entry : *entries) verdicts[entry.link()] = entry.verdict();
+  }
+  EXPECT_THAT(verdicts, testing::ElementsAre(testing::Pair("b-edge", wire::VERDICT_LEGITIMATE),
+                                             testing::Pair("c-edge", wire::VERDICT_UNDECIDED),
+                                             testing::Pair("d-edge", wire::VERDICT_LEGITIMATE)));
 }
 
 // The parameters are the interval in ms at which the second link's mirror delivers its packets, and

@@ -95,6 +95,17 @@ TEST_P(FlowTableTest, SynAckNeedsTheHostsSynAndItsNumber) {
   EXPECT_EQ(find_role(received), wire::FLOW_ROLE_SERVER);
 }
 
+TEST_P(FlowTableTest, SynMatchesAnyAnswerOfItsService) {
+  PacketSpec sent = make_sent(kProtocolTcp, 443, 50000);
+  sent.tcp_flags = kTcpFlagSyn | kTcpFlagAck;
+  send(sent);
+  PacketSpec syn = make_reply(make_sent(kProtocolTcp, 443, 40000));
+  syn.tcp_flags = kTcpFlagSyn;
+  EXPECT_EQ(find_role(syn), wire::FLOW_ROLE_SERVER);
+  ++syn.destination_port;
+  EXPECT_EQ(find_role(syn), wire::FLOW_ROLE_NONE);
+}
+
 TEST_P(FlowTableTest, DnsResponseNeedsTheQuerysIdentifier) {
   PacketSpec query = make_sent(kProtocolUdp, 53, 53);
   query.payload_size = 40;
