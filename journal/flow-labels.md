@@ -1,0 +1,86 @@
+# Labelling samples by their flows
+
+## Problem
+
+Three mechanisms estimated one fact: whether the victim had asked for a packet.
+
+| Mechanism | Method | Limit |
+|---|---|---|
+| Connected hosts | Sampled the replies to up to 128 hosts for 0.3 s | A web server or NAT has thousands of flows. Each change of the list restarted its count |
+| Solicited replies | Compared the rates of requests and replies, per server | Unanswered requests excused a reflection; resets and ICMP errors were excused by the rate of a flood |
+| Backscatter | Compared rates per customer link | It delayed the order in the query |
+
+Twenty `bug-*.md` entries patch them. A threefold web crowd still got all of its links limited, and a steady transfer hid an ACK flood.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Connection tracking of both directions | Not built. Each forged packet would insert an entry, at up to 45 Mpps |
+| "Who sent first", with a filter of received flows | Not built. A server answers within microseconds, but two mirrors differ by up to 50 ms, and two probes by their clocks. The error would prove forged requests |
+| A table for a hash sample of the flows | Not built. The other samples would stay in the load |
+| **Entries only for what own hosts send, looked up only for samples** | Chosen. A flood costs one vector test of its source per packet |
+
+Without the order of the first packets, the role comes from what was sent: a TCP number that the sample acknowledges, a DNS query's
+identifier, a client's port with one peer, or data that QUIC and WireGuard send only after a handshake. Any other flow is *answered*.
+
+Requests, connections and answers have separate partitions, each with its own memory and packet budget, so the answers to a flood
+displace only other answers. Generations of 4 s let samples of the past find the flows of their time. The bound is 2.8 million entries
+of 16 bytes per direction and capture thread, at a load of 3/8 to 3/4.
+
+The manager sends its samples to each probe that has flows of the victim. That costs one more local round trip unless all samples are
+SYNs to services that answer, and it serves split routes, uploads and other members' samples alike.
+
+## What a forger can do
+
+| Attempt | Defense |
+|---|---|
+| Flood a known flow's addresses and ports | A flow may receive 64 packets for each that it sends, or 8 for a request |
+| Repeat the reset or error for each of 2,000 answered SYNs, so that no flow has many samples | The pairs of samples that share a flow estimate the mean repeat count |
+| Send a reflection's requests through the victim's member | Only packets that enter on a link of the victim count, or that leave without having entered elsewhere |
+| The same from another customer link | That link counts only if it also carries the victim's connections or DNS responses. A customer that forges both directions of those succeeds |
+
+## Ingest cost
+
+`bifrost-bench ingest`, Mpps per core, ranges of three alternating runs on a host that was shared with builds:
+
+| Case | 3ceab89 | First version | With the table |
+|---|---|---|---|
+| `probe_2m` | 52 to 57 | 43 to 45 | 52 to 56 |
+| `probe_45m` | 55 to 66 | 48 to 49 | 58 to 60 |
+| `ipv6_45m` | 47 to 52 | 41 to 42 | 48 to 50 |
+| `victim_45m` | 46 to 51 | 37 to 41 | 45 to 46 |
+| `hosting_2m` | 34 to 40 | 6.2 to 6.7 | 13 to 14 |
+
+The first version was measured earlier, when 3ceab89 gave about 3% less. In one further series, two runs of the first two cases gave 38 to 40.
+
+`hosting_2m` is the worst case: half of its packets come from own hosts, and each of those begins a flow.
+
+- I expected the table to be the cost. It was the search for ICMP errors: one scalar test per packet took 1.9 ns. The vector parser now
+  tests eight or sixteen protocols at once. A group with ICMP parses its errors twice.
+- Boost's flat map cannot prefetch. An own table at first gained little, because GCC removed the calls of functions that only prefetch.
+
+## Rates of links
+
+Links count by filter, and a filter cannot express a label. A rule drops both kinds of packets alike, so the samples' unproven fraction on
+the link scales its count. A pulse between two rounds has no samples; a peak above 1.25 times the proven rate still renews the rule.
+
+The victim's baseline loses only as much proven traffic as is proven now. Otherwise a route that hides the victim's packets would turn all
+usual traffic into a surplus.
+
+A steady transfer still hid an ACK flood after this. "Length 20" matched under 15% of the normal packets, because the transfer was most of
+them, and that signature then needed 8 times the clients' rate. Such a signature is now rejected.
+
+## SYNs
+
+- **Closed ports.** Which services answer was inferred from the sampled handshakes, which needed 16 targets and few services. The table has
+  an entry for each address and port that sends a SYN-ACK.
+- **Hidden answers.** If nine tenths of a link's SYNs get no visible answer and are not retransmitted, its completed handshakes say nothing
+  about them. Clients whose answers take another route look the same, so the verdict is `undecided`.
+- **A rule that drops ACKs** makes clients fail. Only the passed fraction of the link's handshakes counts; if that leaves too few, the rate
+  test decides. Meanwhile no order travels with the query, because the ingress would count them all.
+
+## Still undecidable
+
+One host's flood that an ephemeral port answers equals a call. A UDP service without a known handshake has only answered traffic, so its
+crowds depend on the rate test, and on ceilings that do not rise within 90 s of an incident of their protocol.
