@@ -50,7 +50,8 @@ export function renderLeaseRate(lease) {
 }
 
 /** @param {Lease} lease */
-export function renderDropCount({dropped_packet_count: count, would_drop_packet_count: dryRunCount}) {
+export function renderDropCount(lease) {
+  const {dropped_packet_count: count, would_drop_packet_count: dryRunCount} = lease;
   if (dryRunCount !== undefined) return `would drop ${formatCount(dryRunCount, 'packet')}`;
   return count === undefined ? 'unknown' : formatCount(count, 'packet');
 }

@@ -55,7 +55,7 @@ void request_link_samples(EventLoop& loop, Requester& requester, const LinkSampl
     message.set_priority(wire::PRIORITY_LATER_ROUND);
     message.set_incident_id(request.incident_id);
     wire::Query& query = *message.mutable_query();
-    *query.mutable_watch()->mutable_filter() = to_wire(request.filter);
+    *query.mutable_watch()->mutable_filter() = encode_watched_filter(request.filter);
     query.set_max_samples_per_link(max_count_per_link);
     query.set_max_sample_age_ms(to_milliseconds(request.max_sample_age));
     const size_t max_count = max_count_per_link * query.sampled_links_size();

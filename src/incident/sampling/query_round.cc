@@ -211,9 +211,9 @@ void run_query_round(EventLoop& loop, Requester& requester, RoundRequest request
   message.set_incident_id(request.incident_id);
   wire::Query& query = *message.mutable_query();
   *query.mutable_samples() = result->get_samples().encode_batch(now);
-  *query.mutable_watch()->mutable_filter() = to_wire(request.filters.front());
+  *query.mutable_watch()->mutable_filter() = encode_watched_filter(request.filters.front());
   for (const TrafficFilter& filter : std::span(request.filters).subspan(1)) {
-    *query.mutable_watch()->add_further_filters() = to_wire(filter);
+    *query.mutable_watch()->add_further_filters() = encode_watched_filter(filter);
   }
   if (request.limit_request) *query.mutable_limit_request() = std::move(*request.limit_request);
   RequestOptions options{.reference = {now}};
