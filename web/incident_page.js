@@ -10,7 +10,7 @@ import {
   formatBitRate, formatCapacity, formatConstant, formatCount, formatDeliveredRate,
   formatOfferedRate, formatPercentage, formatRate, formatTime, MemberDirectory,
 } from './format.js';
-import {renderEntriesCard, renderLimitsCard} from './incident_tables.js';
+import {renderEntriesCard, renderLimitsCard, renderProposalsCard} from './incident_tables.js';
 import {isInForce} from './lease_controls.js';
 import {renderPathCard} from './path_graph.js';
 import {renderRateCard} from './rate_chart.js';
@@ -79,6 +79,7 @@ function renderHeader(context, incident) {
       incident.closed_unix_s !== null &&
         `, closed ${formatTime(incident.closed_unix_s)} by ${incident.closed_by}`,
       formatCapacity(incident) !== '' && `. Capacity: ${formatCapacity(incident)}`,
+      incident.mode !== 'automatic' && `. Mode: ${incident.mode}`,
       incident.never_limit_sources.length > 0 &&
         `. Never limited: ${incident.never_limit_sources.join(', ')}`,
     ],
@@ -122,6 +123,13 @@ function renderClosedTiles(incident) {
     renderTile('Peak', 'neutral', formatRate(incident.peak_pps), 'before the limits'),
     renderTile('Dropped', 'neutral', counts.size > 0 ? formatCount(dropCount, 'packet') : '–',
       `counted by ${formatCount(counts.size, 'rule')}`));
+}
+
+/** @param {Incident} incident */
+function renderOverloadWarning({overload, capacity_fraction: fraction}) {
+  return overload !== null && h('p.banner.critical', {role: 'alert', 'data-key': 'overload'},
+    `The victim receives ${formatPercentage(Number(fraction))} of its capacity. ` +
+    overload.explanation);
 }
 
 /** @param {Limit[]} limits */
@@ -231,12 +239,14 @@ export async function loadIncidentPage(context, id) {
   const drawn = selected.filter((source) => source.kind !== 'minor' || isLimited(source));
   return [
     renderHeader(context, incident),
+    renderOverloadWarning(incident),
     renderHarmWarning(incident.limits),
     incident.state === 'open' ? renderOpenTiles(incident, sources) : renderClosedTiles(incident),
     h('div.columns', {},
       renderPathCard(context, incident, drawn, members),
       h('div.stack', {},
         renderRateCard(incident.rate_history), renderUnknownCard(incident, members))),
+    renderProposalsCard(context, incident, members),
     renderEntriesCard(context, incident, selected, members),
     renderLimitsCard(context, incident, selected.flatMap((source) => source.limits), members),
   ];

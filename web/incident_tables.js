@@ -96,6 +96,43 @@ export function renderEntriesCard(context, incident, sources, members) {
   }, describeEmptyList(context, 'No entries.')));
 }
 
+/**
+ * @param {PageContext} context
+ * @param {Incident} incident
+ * @param {Proposal} proposal
+ */
+function openOrderDialog(context, incident, {asn, link, direction}) {
+  openDialog(context, {
+    title: `Order the proposed rules on ${link} of AS${asn}?`,
+    content: renderNote("The link's member still checks the evidence and applies its own policy."),
+    submitLabel: 'Order',
+    submit: async () => {
+      await callApi('POST', `incidents/${incident.id}/overrides`,
+        {asn, link, direction, mode: 'ordered'});
+    },
+  });
+}
+
+/**
+ * @param {PageContext} context
+ * @param {Incident} incident
+ * @param {MemberDirectory} members
+ */
+export function renderProposalsCard(context, incident, members) {
+  return incident.proposals.length > 0 && renderCard('Proposed rules',
+    renderTable(incident.proposals, (proposal) => `${getLinkKey(proposal)} ${proposal.match}`, {
+      'Member': ({asn, link, direction}) =>
+        [h('b', {}, members.getLabel(asn)), renderNote(`${link} ${direction}`)],
+      'Match': (proposal) =>
+        [proposal.match, renderNote(`${formatRate(proposal.matched_pps)} match`)],
+      'Would pass': (proposal) => formatRate(proposal.rate_pps),
+      'Legitimate loss': (proposal) => formatPercentage(proposal.legitimate_loss_fraction),
+      'Not ordered because': (proposal) => proposal.explanation,
+      '': (proposal) => proposal.command !== null && renderAction(context, 'secondary', 'Order',
+        () => openOrderDialog(context, incident, proposal)),
+    }, ''));
+}
+
 /** @param {Limit} limit */
 function renderLoss({legitimate_loss_fraction: loss, harmful}) {
   if (loss === null) return 'unknown';

@@ -28,6 +28,7 @@ interface Entry extends LinkEvidence {
   verdict: string;
   explanation: string;
   boundary_asn?: number;
+  limit_state: string | null;
 }
 
 interface PathLink extends LinkEvidence {
@@ -67,6 +68,18 @@ interface Limit extends Lease {
   matched_pps: number | null;
   legitimate_loss_fraction: number | null;
   harmful: boolean;
+}
+
+interface Proposal {
+  asn: number;
+  link: string;
+  direction: 'in' | 'out';
+  match: string;
+  rate_pps: number;
+  matched_pps: number;
+  legitimate_loss_fraction: number;
+  explanation: string;
+  command: string | null;
 }
 
 interface Override {
@@ -115,6 +128,10 @@ interface IncidentSummary {
   ingress: Entry[];
   undecided: Entry[];
   overrides: Override[];
+  mode: string;
+  proposals: Proposal[];
+  capacity_fraction: number | null;
+  overload: {cause: string; explanation: string} | null;
   reentries: Entry[];
   boundaries: Entry[];
   limits: Limit[];

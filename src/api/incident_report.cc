@@ -26,6 +26,8 @@ Section describe_overview(const Json& incident, const MemberDirectory& members) 
   auto& properties = section.properties;
   properties.emplace_back("State", incident.at("state"));
   properties.emplace_back("Traffic", describe_traffic(incident));
+  if (const std::string mode = incident.value("mode", "automatic"); mode != "automatic")
+    properties.emplace_back("Mode", mode);
   properties.emplace_back("Member", members.get_label(incident.at("asn")));
   if (const std::string contact = members.get_contact(incident.at("asn")); !contact.empty()) {
     properties.emplace_back("Contact", contact);
@@ -110,6 +112,22 @@ void add_harm_warnings(const Json& limits, const MemberDirectory& members, Docum
              describe_link(limit), members.get_label(limit.at("asn")),
              format_percentage(limit.at("legitimate_loss_fraction")))});
   }
+}
+
+Section describe_proposals(const Json& proposals, const MemberDirectory& members) {
+  Section section{.title = "Proposed rules (not in force)",
+                  .column_names = {"Member", "Link", "Matches", "Legitimate loss", "Rate", "Match",
+                                   "Reason", "Command"}};
+  for (const Json& proposal : proposals) {
+    const Json& command = proposal.at("command");
+    section.rows.push_back({members.get_label(proposal.at("asn")), describe_link(proposal),
+                            describe_rate(proposal.at("matched_pps")),
+                            format_percentage(proposal.at("legitimate_loss_fraction")),
+                            describe_lease_rate(proposal), describe_traffic(proposal),
+                            proposal.at("explanation"),
+                            command.is_null() ? "-" : command.get<std::string>()});
+  }
+  return section;
 }
 
 Section describe_overrides(const Json& overrides, const MemberDirectory& members) {
@@ -276,6 +294,12 @@ void add_unreached_sections(const Json& unreached, const MemberDirectory& member
 Document describe_incident(const Json& incident) {
   const MemberDirectory members(incident.at("members"));
   Document document = {describe_overview(incident, members)};
+  if (const Json overload = incident.value("overload", Json()); !overload.is_null()) {
+    document.push_back(
+        {.paragraph = fmt::format("Warning: the victim receives {} of its capacity. {}",
+                                  format_percentage(incident.at("capacity_fraction")),
+                                  overload.value("explanation", ""))});
+  }
   add_harm_warnings(incident.at("limits"), members, document);
   document.push_back(describe_entries("Ingress", incident.at("ingress"), members));
   if (incident.at("ingress").empty()) document.back().paragraph = "No entry has a flood verdict.";
@@ -285,13 +309,15 @@ Document describe_incident(const Json& incident) {
         {"Other entries", "minor"}}) {
     document.push_back(describe_entries(title, incident.at(list), members));
   }
-  document.insert(document.end(), {describe_boundaries(incident.at("boundaries"), members),
-                                   describe_limits(incident.at("limits"), members),
-                                   describe_overrides(incident.at("overrides"), members),
-                                   {.title = "Path, from the victim upstream",
-                                    .preformatted_lines = draw_path_tree(
-                                        incident.at("path"), make_path_labels(incident, members))},
-                                   describe_sample_headers(incident.at("sample_headers"))});
+  document.insert(document.end(),
+                  {describe_boundaries(incident.at("boundaries"), members),
+                   describe_limits(incident.at("limits"), members),
+                   describe_proposals(incident.value("proposals", Json::array()), members),
+                   describe_overrides(incident.at("overrides"), members),
+                   {.title = "Path, from the victim upstream",
+                    .preformatted_lines =
+                        draw_path_tree(incident.at("path"), make_path_labels(incident, members))},
+                   describe_sample_headers(incident.at("sample_headers"))});
   add_unreached_sections(incident.at("unreached"), members, document);
   return document;
 }

@@ -108,6 +108,13 @@ Result<> set_tolerated_rate(Manager& manager, const ApiCall& call) {
 Result<> check_override_target(const IncidentView& incident, const LinkOverride& choice,
                                HistoryState history) {
   if (choice.mode() == LinkOverride::MODE_AUTOMATIC) return {};
+  if (choice.mode() != LinkOverride::MODE_LIFTED &&
+      incident.findings.requester_mode() == wire::REQUESTER_MODE_OBSERVE) {
+    return make_input_error(
+        "the destination of incident {} has mode = \"observe\" in [[prefixes]], so no limit can be "
+        "ordered",
+        incident.id);
+  }
   const auto is_target = [&](uint32_t asn, const auto& link) {
     return asn == choice.asn() && link.link() == choice.link() &&
            link.direction() == choice.direction();

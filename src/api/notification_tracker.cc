@@ -6,6 +6,8 @@
 
 #include "api/incident_report.h"
 #include "api/resources.h"
+#include "api/verdict_text.h"
+#include "evidence/round_result.h"
 
 namespace bifrost {
 
@@ -52,19 +54,61 @@ void NotificationTracker::check_incident(const IncidentView& incident, TimePoint
                       {"incident", std::move(json)}});
   }
   if (!incident.is_open()) return;
-  for (const wire::IncidentFindings::Entry& entry : incident.findings.undecided_entries()) {
-    const std::string id = fmt::format("entry_undecided/{}/{}/{}/{}", incident.id, entry.asn(),
-                                       entry.link(), to_string(entry.direction()));
-    if (!observe_condition(id, incident.id, kUndecidedHoldTime, now)) continue;
-    Json json = convert_entry(entry, wire::VERDICT_UNDECIDED);
-    const std::string text = fmt::format(
-        "Link {} of AS{} is undecided in incident {}, with {} of the traffic. {}", entry.link(),
-        entry.asn(), incident.id, format_percentage(entry.share()), json.value("explanation", ""));
-    output.push_back({{"id", id},
-                      {"event", "entry_undecided"},
-                      {"text", text},
-                      {"incident_id", incident.id},
-                      {"entry", std::move(json)}});
+  check_entries(incident, now, output);
+  const wire::OverloadCause cause = incident.findings.overload_cause();
+  if (const std::string id = fmt::format("victim_overloaded/{}/{}", incident.id, to_string(cause));
+      cause != wire::OVERLOAD_CAUSE_NONE &&
+      observe_condition(id, incident.id, kOverloadHoldTime, now)) {
+    output.push_back(
+        {{"id", id},
+         {"event", "victim_overloaded"},
+         {"text", fmt::format("The victim of incident {} receives {} of its capacity. {}",
+                              incident.id, format_percentage(incident.findings.capacity_fraction()),
+                              explain_overload(cause))},
+         {"incident_id", incident.id},
+         {"incident", convert_incident_summary(incident)}});
+  }
+}
+
+// A link gets one notification, with its proposals if it has any.
+void NotificationTracker::check_entries(const IncidentView& incident, TimePoint now,
+                                        std::vector<Json>& output) {
+  const wire::IncidentFindings& findings = incident.findings;
+  std::map<DirectedLink, std::vector<const wire::IncidentFindings::Proposal*>> link_proposals;
+  for (const auto& proposal : findings.proposals()) {
+    if (findings.requester_mode() == wire::REQUESTER_MODE_OBSERVE) break;
+    link_proposals[{Asn{proposal.asn()}, LinkId{proposal.limit().link()},
+                    proposal.limit().direction()}]
+        .push_back(&proposal);
+  }
+  for (const auto* entries : {&findings.undecided_entries(), &findings.ingress(),
+                              &findings.reentries(), &findings.boundaries()}) {
+    const bool is_undecided = entries == &findings.undecided_entries();
+    for (const wire::IncidentFindings::Entry& entry : *entries) {
+      const auto& proposals = link_proposals[get_directed_link(entry)];
+      if (!is_undecided && proposals.empty()) continue;
+      const std::string event = is_undecided ? "entry_undecided" : "limit_proposed";
+      const std::string id = fmt::format("{}/{}/{}/{}/{}", event, incident.id, entry.asn(),
+                                         entry.link(), to_string(entry.direction()));
+      if (!observe_condition(id, incident.id, kUndecidedHoldTime, now)) continue;
+      Json json = convert_entry(incident, entry, wire::VERDICT_UNDECIDED);
+      std::string text =
+          fmt::format("Link {} of AS{} {} in incident {}, with {} of the traffic. {}", entry.link(),
+                      entry.asn(), is_undecided ? "is undecided" : "awaits an order", incident.id,
+                      format_percentage(entry.share()), json.value("explanation", ""));
+      const Json rules = convert_all(
+          proposals, [&](const auto* proposal) { return convert_proposal(incident, *proposal); });
+      for (const Json& rule : rules)
+        text += fmt::format(" Proposed: {}, limited to {}.", describe_traffic(rule),
+                            describe_lease_rate(rule));
+      if (!rules.empty()) text += " To order it: " + rules.front().value("command", "");
+      output.push_back({{"id", id},
+                        {"event", event},
+                        {"text", text},
+                        {"incident_id", incident.id},
+                        {"entry", std::move(json)},
+                        {"proposals", rules}});
+    }
   }
 }
 

@@ -15,6 +15,8 @@ class NotificationTracker {
  public:
   // Most entries are undecided for a moment, until their handshakes have had time to complete.
   static constexpr Duration kUndecidedHoldTime = 3s;
+  // The victim's counts show a new limit within this time.
+  static constexpr Duration kOverloadHoldTime = 10s;
   // An alert that is sent to several replicas opens a duplicate at each, until their events meet.
   static constexpr Duration kOpenedHoldTime = 500ms;
 
@@ -37,6 +39,7 @@ class NotificationTracker {
   bool observe_condition(const std::string& id, const std::string& subject_id, Duration hold_time,
                          TimePoint now);
   void check_incident(const IncidentView& incident, TimePoint now, std::vector<Json>& output);
+  void check_entries(const IncidentView& incident, TimePoint now, std::vector<Json>& output);
   void check_lease(const wire::LeaseStatus& lease, TimePoint now, std::vector<Json>& output);
 
   WallTime start_time_;

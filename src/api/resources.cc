@@ -5,6 +5,7 @@
 #include "api/override_request.h"
 #include "api/sample_header.h"
 #include "api/verdict_text.h"
+#include "incident/findings/limit_state.h"
 #include "incident/planning/limit_harm.h"
 #include "lease/lease.h"
 #include "lease/order_service.h"
@@ -64,10 +65,26 @@ Json convert_wire_filter(const wire::TrafficFilter& message) {
                 : Json{{"destination", nullptr}, {"vector", nullptr}, {"match", nullptr}};
 }
 
-Json convert_entries(const google::protobuf::RepeatedPtrField<Findings::Entry>& entries,
+Json convert_rule(const wire::Limit& limit) {
+  Json json = convert_wire_filter(limit.filter());
+  json["link"] = limit.link();
+  json["direction"] = to_string(limit.direction());
+  json["placement"] = to_string(limit.placement());
+  json["rate_pps"] = limit.rate_pps();
+  if (limit.rate_bps() > 0) json["rate_bps"] = limit.rate_bps();
+  if (limit.has_classes()) {
+    json["classes"] = {{"verified_pps", limit.classes().verified_pps()},
+                       {"retransmitted_pps", limit.classes().retransmitted_pps()}};
+  }
+  return json;
+}
+
+Json convert_entries(const IncidentView& incident,
+                     const google::protobuf::RepeatedPtrField<Findings::Entry>& entries,
                      wire::Verdict implied_verdict) {
-  return convert_all(
-      entries, [&](const Findings::Entry& entry) { return convert_entry(entry, implied_verdict); });
+  return convert_all(entries, [&](const Findings::Entry& entry) {
+    return convert_entry(incident, entry, implied_verdict);
+  });
 }
 
 Json convert_path_link(const Findings::PathLink& link) {
@@ -156,7 +173,8 @@ std::string get_audited_action(const wire::LeaseEvent& event) {
 
 }  // namespace
 
-Json convert_entry(const Findings::Entry& entry, wire::Verdict implied_verdict) {
+Json convert_entry(const IncidentView& incident, const Findings::Entry& entry,
+                   wire::Verdict implied_verdict) {
   const bool has_verdict = entry.verdict() != wire::VERDICT_UNSPECIFIED;
   Json json = {{"asn", entry.asn()},
                {"link", entry.link()},
@@ -170,11 +188,31 @@ Json convert_entry(const Findings::Entry& entry, wire::Verdict implied_verdict) 
                {"verdict", to_string(has_verdict ? entry.verdict() : implied_verdict)},
                {"reason", to_string(entry.reason())},
                {"explanation", explain_verdict(entry)},
+               {"limit_state",
+                incident.is_open() ? Json(to_string(get_limit_state(incident, entry))) : Json()},
+               {"judged_pps", convert_optional(entry.has_judged_pps(), entry.judged_pps())},
                {"ceiling_pps", convert_optional(entry.has_ceiling_pps(), entry.ceiling_pps())},
                {"suspect_count", entry.suspect_count()},
                {"normal_count", entry.normal_count()},
                {"baseline_pps", nullptr}};
   if (entry.boundary_asn() != 0) json["boundary_asn"] = entry.boundary_asn();
+  return json;
+}
+
+Json convert_proposal(const IncidentView& incident, const Findings::Proposal& proposal) {
+  const wire::Limit& limit = proposal.limit();
+  Json json = convert_rule(limit);
+  json["asn"] = proposal.asn();
+  json["matched_pps"] = proposal.matched_pps();
+  json["legitimate_loss_fraction"] = proposal.legitimate_loss_fraction();
+  json["reason"] = to_string(proposal.reason());
+  json["explanation"] = explain_proposal(proposal);
+  json["command"] = nullptr;
+  if (incident.findings.requester_mode() != wire::REQUESTER_MODE_OBSERVE) {
+    json["command"] =
+        fmt::format("bifrost limit order {} {} {}{}", incident.id, proposal.asn(), limit.link(),
+                    limit.direction() == wire::DIRECTION_OUT ? " --direction out" : "");
+  }
   return json;
 }
 
@@ -217,12 +255,26 @@ Json convert_incident_summary(const IncidentView& incident) {
   json["round_count"] = findings.round_count();
   json["used_sample_count"] = findings.used_sample_count();
   json["unused_sample_count"] = findings.unused_sample_count();
-  json["ingress"] = convert_entries(findings.ingress(), wire::VERDICT_FLOOD);
-  json["reentries"] = convert_entries(findings.reentries(), wire::VERDICT_FLOOD);
-  json["boundaries"] = convert_entries(findings.boundaries(), wire::VERDICT_FLOOD);
-  json["undecided"] = convert_entries(findings.undecided_entries(), wire::VERDICT_UNDECIDED);
+  json["ingress"] = convert_entries(incident, findings.ingress(), wire::VERDICT_FLOOD);
+  json["reentries"] = convert_entries(incident, findings.reentries(), wire::VERDICT_FLOOD);
+  json["boundaries"] = convert_entries(incident, findings.boundaries(), wire::VERDICT_FLOOD);
+  json["undecided"] =
+      convert_entries(incident, findings.undecided_entries(), wire::VERDICT_UNDECIDED);
   json["limits"] = convert_all(findings.limits(), convert_limit);
   json["overrides"] = convert_all(incident.link_overrides, convert_override);
+  json["mode"] = to_string(findings.requester_mode());
+  json["verdict_policy"] = to_string(findings.verdict_policy());
+  json["proposals"] = Json::array();
+  json["capacity_fraction"] = nullptr;
+  json["overload"] = nullptr;
+  if (incident.is_open()) {
+    for (const Findings::Proposal& proposal : findings.proposals())
+      json["proposals"].push_back(convert_proposal(incident, proposal));
+    if (findings.has_capacity_fraction()) json["capacity_fraction"] = findings.capacity_fraction();
+    if (const wire::OverloadCause cause = findings.overload_cause();
+        cause != wire::OVERLOAD_CAUSE_NONE)
+      json["overload"] = {{"cause", to_string(cause)}, {"explanation", explain_overload(cause)}};
+  }
   json["unreached"] = incident.unreached;
   return json;
 }
@@ -230,7 +282,8 @@ Json convert_incident_summary(const IncidentView& incident) {
 Json convert_incident(const IncidentView& incident, const Roster& roster, Asn local_asn) {
   Json json = convert_incident_summary(incident);
   json["asn"] = local_asn.value;
-  json["minor"] = convert_entries(incident.findings.minor_entries(), wire::VERDICT_UNDECIDED);
+  json["minor"] =
+      convert_entries(incident, incident.findings.minor_entries(), wire::VERDICT_UNDECIDED);
   json["path"] = convert_all(incident.findings.path(), convert_path_link);
   json["rate_history"] = convert_all(incident.rate_history, convert_rate_point);
   json["sample_headers"] = convert_sample_headers(incident.findings.sample_inputs());
@@ -245,25 +298,15 @@ Json convert_incident(const IncidentView& incident, const Roster& roster, Asn lo
 }
 
 Json convert_lease(const wire::LeaseStatus& lease) {
-  const wire::Limit& limit = lease.limit();
-  Json json = convert_wire_filter(limit.filter());
+  Json json = convert_rule(lease.limit());
   json["id"] = lease.lease_id();
   json["requester_asn"] = lease.requester_asn();
   json["incident_id"] = lease.incident_id();
-  json["link"] = limit.link();
-  json["direction"] = to_string(limit.direction());
-  json["placement"] = to_string(limit.placement());
-  json["rate_pps"] = limit.rate_pps();
-  if (limit.rate_bps() > 0) json["rate_bps"] = limit.rate_bps();
   json["state"] = to_string(lease.state());
   json["expires_in_s"] = lease.expires_in_ms() / 1e3;
   json["match_count"] = lease.match_count();
   json["required_match_count"] = lease.required_match_count();
   json["false_match_bound"] = lease.false_match_bound();
-  if (limit.has_classes()) {
-    json["classes"] = {{"verified_pps", limit.classes().verified_pps()},
-                       {"retransmitted_pps", limit.classes().retransmitted_pps()}};
-  }
   if (lease.refusal() != wire::REFUSAL_NONE) json["refusal"] = to_string(lease.refusal());
   if (!lease.detail().empty()) json["detail"] = lease.detail();
   if (lease.revocation_id() != 0) json["revocation_id"] = lease.revocation_id();

@@ -14,7 +14,10 @@ Json convert_incident_summary(const IncidentView& incident);
 Json convert_incident(const IncidentView& incident, const Roster& roster, Asn local_asn);
 
 // Releases before 0.4.0 stored no verdict; `implied_verdict` is that of the entry's list.
-Json convert_entry(const wire::IncidentFindings::Entry& entry, wire::Verdict implied_verdict);
+Json convert_entry(const IncidentView& incident, const wire::IncidentFindings::Entry& entry,
+                   wire::Verdict implied_verdict);
+Json convert_proposal(const IncidentView& incident,
+                      const wire::IncidentFindings::Proposal& proposal);
 Json convert_lease(const wire::LeaseStatus& lease);
 Json convert_audit_record(const wire::Event& event);
 Json convert_prefixes(const std::vector<Prefix>& prefixes);

@@ -7,9 +7,9 @@
 namespace bifrost {
 
 std::string explain_verdict(const wire::IncidentFindings::Entry& entry) {
-  const std::string rate = entry.is_offered_unknown()
-                               ? "last known rate"
-                               : "rate of " + format_rate(entry.offered_pps());
+  // The verdict outlasts the rate that caused it.
+  const std::string rate =
+      entry.has_judged_pps() ? "rate of " + format_rate(entry.judged_pps()) : "rate";
   const std::string ceiling = entry.has_ceiling_pps()
                                   ? "its ceiling of " + format_rate(entry.ceiling_pps())
                                   : "the destination's ceiling";
@@ -24,7 +24,7 @@ std::string explain_verdict(const wire::IncidentFindings::Entry& entry) {
     case wire::VERDICT_REASON_SIGNATURE_MATCHED:
       return fmt::format("Its packets have the flood's signature ({}).", labels);
     case wire::VERDICT_REASON_ABOVE_CEILING:
-      return fmt::format("Its {} exceeds {}.", rate, ceiling);
+      return fmt::format("Its {} exceeded {}.", rate, ceiling);
     case wire::VERDICT_REASON_LIMIT_EXCEEDED:
       return "Its traffic still exceeds the limit on this link.";
     case wire::VERDICT_REASON_HANDSHAKES_COMPLETE:
@@ -39,8 +39,45 @@ std::string explain_verdict(const wire::IncidentFindings::Entry& entry) {
       return fmt::format("Too few of its packets could be classified ({}).", labels);
     case wire::VERDICT_REASON_NO_CEILING:
       return "Its packets cannot be classified, and its usual rate is unknown.";
+    case wire::VERDICT_REASON_WITHIN_BUDGET:
+      return fmt::format("Its {} looks like a flood, but the destination is within its budget.",
+                         rate);
     default:
       return "The reason is unknown to this release.";
+  }
+}
+
+std::string explain_proposal(const wire::IncidentFindings::Proposal& proposal) {
+  switch (proposal.reason()) {
+    case wire::PROPOSAL_REASON_WITHIN_BUDGET:
+      return "The destination is within its budget.";
+    case wire::PROPOSAL_REASON_HARMFUL:
+      return "The rule is estimated to lose more legitimate traffic than it saves.";
+    case wire::PROPOSAL_REASON_MANUAL_MODE:
+      return "The prefix is in manual mode.";
+    case wire::PROPOSAL_REASON_OBSERVE_MODE:
+      return "The prefix is in observe mode, and the link cannot count a dry run.";
+    default:
+      return "The reason is unknown to this release.";
+  }
+}
+
+std::string explain_overload(wire::OverloadCause cause) {
+  switch (cause) {
+    case wire::OVERLOAD_CAUSE_UNTRACED:
+      return "The traffic has no known entry. Contact the members at the boundaries.";
+    case wire::OVERLOAD_CAUSE_UNENFORCED_LIMIT:
+      return "An ordered limit is not in force. Contact its member.";
+    case wire::OVERLOAD_CAUSE_OPERATOR_CHOICE:
+      return "The flood passes because of a proposal, an override, the prefix's mode or the "
+             "tolerated rate.";
+    case wire::OVERLOAD_CAUSE_INSEPARABLE_FLOOD:
+      return "No rule can tell the flood from the clients, so the limits pass what the victim can "
+             "serve.";
+    case wire::OVERLOAD_CAUSE_NO_FLOOD_VERDICT:
+      return "The remaining traffic has no flood verdict, so a limit would drop clients.";
+    default:
+      return "The cause is unknown to this release.";
   }
 }
 

@@ -2,11 +2,10 @@
 
 #include <set>
 
-#include "catalog/override_scope.h"
 #include "common/metrics.h"
+#include "incident/findings/limit_state.h"
 #include "incident/planning/limit_harm.h"
 #include "manager/manager.h"
-#include "packet/filter_inclusion.h"
 
 namespace bifrost {
 namespace {
@@ -20,54 +19,6 @@ MemberLinks collect_links(const Entries& entries) {
   MemberLinks links;
   for (const auto& entry : entries) links.emplace(entry.asn(), entry.link());
   return links;
-}
-
-struct OrderState {
-  bool is_in_force = false;
-  double matched_pps = 0;  // Zero if unknown.
-};
-
-// The filters that were ordered on a link.
-using OrderedTraffic = std::map<TrafficFilter, OrderState>;
-
-// Two signatures of one flood may have different fields, but no conflicting values or rates.
-bool covers_order(const OrderedTraffic::value_type& rule, const OrderedTraffic::value_type& order) {
-  constexpr double kMaxRateRatio = 1.25;
-  const Prefix& destination = order.first.destination;
-  if (!rule.second.is_in_force || rule.first.vector != order.first.vector ||
-      !rule.first.destination.contains(destination) || are_disjoint(rule.first, order.first)) {
-    return false;
-  }
-  const double rule_pps = rule.second.matched_pps;
-  const double order_pps = order.second.matched_pps;
-  return includes_filter(rule.first, order.first) || order_pps == 0 ||
-         (order_pps <= kMaxRateRatio * rule_pps &&
-          (rule_pps <= kMaxRateRatio * order_pps || rule.first.destination != destination));
-}
-
-// True if the rules for parts of the order's destination match all of its traffic.
-bool is_covered_by_parts(const OrderedTraffic& traffic, const OrderedTraffic::value_type& order) {
-  constexpr double kMinMatchedFraction = 0.9;  // The counts are not simultaneous.
-  const Prefix& destination = order.first.destination;
-  std::map<Prefix, double> part_pps;
-  for (const auto& [rule, state] : traffic) {
-    if (state.is_in_force && rule.destination != destination &&
-        includes_filter(order.first, rule)) {
-      part_pps[rule.destination] = std::max(part_pps[rule.destination], state.matched_pps);
-    }
-  }
-  double total_pps = 0;
-  for (const auto& [part, pps] : part_pps) total_pps += pps;
-  return order.second.matched_pps > 0 &&
-         total_pps >= kMinMatchedFraction * order.second.matched_pps;
-}
-
-bool is_fully_limited(const OrderedTraffic& traffic) {
-  return !traffic.empty() && std::ranges::all_of(traffic, [&](const auto& order) {
-    return order.second.is_in_force || is_covered_by_parts(traffic, order) ||
-           std::ranges::any_of(traffic,
-                               [&](const auto& rule) { return covers_order(rule, order); });
-  });
 }
 
 size_t count_undecided_entries(const IncidentView& incident) {
@@ -87,6 +38,12 @@ void update_incident_gauges(std::vector<IncidentView> incidents) {
           count_unlimited_entries);
   set_sum("undecided_entries", "Undecided entries without an operator's override.",
           count_undecided_entries);
+  set_sum("proposed_limits", "Rules that await an operator's order.",
+          [](const IncidentView& view) { return view.findings.proposals_size(); });
+  set_sum("overloaded_victims", "Open incidents whose victim is at its capacity.",
+          [](const IncidentView& view) {
+            return view.findings.overload_cause() == wire::OVERLOAD_CAUSE_NONE ? 0 : 1;
+          });
   set_sum("harmful_limits", "Ordered limits that drop over 5% of a link's legitimate traffic.",
           [](const IncidentView& view) {
             return std::ranges::count_if(view.findings.limits(), is_harmful);
@@ -130,34 +87,13 @@ void update_probe_gauges(const ProbeView& probe) {
 
 size_t count_unlimited_entries(const IncidentView& incident) {
   const wire::IncidentFindings& findings = incident.findings;
-  std::map<MemberLinks::value_type, OrderedTraffic> ordered_traffic;
-  for (const auto& limit : findings.limits()) {
-    const wire::LeaseStatus& status = limit.status();
-    if (const auto filter = from_wire(status.limit().filter())) {
-      OrderState& order = ordered_traffic[{limit.asn(), status.limit().link()}][*filter];
-      order.matched_pps = std::max(order.matched_pps, limit.matched_pps());
-      order.is_in_force |= status.state() == wire::LEASE_STATE_ACTIVE ||
-                           status.state() == wire::LEASE_STATE_ANNOUNCED;
-    }
+  size_t count = 0;
+  for (const auto* entries : {&findings.ingress(), &findings.reentries(), &findings.boundaries()}) {
+    count += std::ranges::count_if(*entries, [&](const auto& entry) {
+      return get_limit_state(incident, entry) == wire::LIMIT_STATE_UNLIMITED;
+    });
   }
-  MemberLinks links;
-  for (const auto* entries : {&findings.ingress(), &findings.reentries()}) {
-    for (const auto& entry : *entries) {
-      // Without its count, an entry may still carry the flood that the victim receives.
-      const bool may_be_flooded =
-          !entry.has_flood_ended() || (entry.is_offered_unknown() && findings.is_flooded());
-      if (may_be_flooded && !is_fully_limited(ordered_traffic[{entry.asn(), entry.link()}])) {
-        links.emplace(entry.asn(), entry.link());
-      }
-    }
-  }
-  for (const LinkOverride& choice : incident.link_overrides) {
-    if (choice.mode() != LinkOverride::MODE_LIFTED) continue;
-    OrderedTraffic& traffic = ordered_traffic[{choice.asn(), choice.link()}];
-    std::erase_if(traffic, [&](const auto& item) { return applies_to_rule(choice, item.first); });
-    if (traffic.empty() || is_fully_limited(traffic)) links.erase({choice.asn(), choice.link()});
-  }
-  return links.size();
+  return count;
 }
 
 void ManagerMetrics::update_gauges() {

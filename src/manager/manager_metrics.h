@@ -8,7 +8,7 @@ namespace bifrost {
 
 class Manager;
 
-// Counts the links with a current flood for which a vector has no rule, unless they are lifted.
+// Counts the entries and boundaries with a current flood that no rule matches, unless it is lifted.
 size_t count_unlimited_entries(const IncidentView& incident);
 
 class ManagerMetrics {

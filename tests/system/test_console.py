@@ -20,6 +20,7 @@ from support.lab import wait_until
 from support.operator import (
     append_settings,
     make_approval_scenario,
+    make_small_flood_scenario,
     make_undecided_scenario,
     open_approval_incident,
     wait_for_limits,
@@ -46,41 +47,19 @@ def make_fan_in_scenario(links):
     return {**scenario, "alerts": [make_alert()]}
 
 
-def test_rule_covers_only_its_destination_and_ports(start_lab, console):
-    lab = start_lab(make_chain())
-    console.sign_in(lab.get_manager(VICTIM_ASN))
-    script = """
-        const [limits, resolve] = arguments;
-        import('./sources.js').then((sources) => resolve(sources.isLimited({limits})));"""
-    for rule_prefix, rule_port, host, expected in (
-        ("198.18.0.0/23", None, "198.18.1.1/32", True),
-        ("198.18.0.0/24", None, "198.18.1.1/32", False),
-        ("198.18.0.0/32", None, "198.18.0.0/24", False),
-        ("198.18.0.0/24", 1900, "198.18.0.1/32", True),
-        ("198.18.0.1/32", 123, "198.18.0.1/32", False),
-        ("2001:db8::/62", None, "2001:db8:0:3::1/128", True),
-        ("2001:db8::/126", None, "2001:db8::4/128", False),
-    ):
-        limits = [
-            {"state": "active", "destination": rule_prefix},
-            {"state": "awaiting_approval", "destination": host, "source_port": 1900},
-        ]
-        if rule_port:
-            limits[0]["source_port"] = rule_port
-        assert console.driver.execute_async_script(script, limits) == expected, limits
-    for matched_pps, expected in ((100, False), (420, True), (1500, False)):
-        limits = [
-            {"state": "active", "source_port": 123, "matched_pps": 400},
-            {"state": "awaiting_approval", "destination_port": 80, "matched_pps": matched_pps},
-        ]
-        limits = [{**limit, "destination": "198.18.0.1/32"} for limit in limits]
-        assert console.driver.execute_async_script(script, limits) == expected, limits
-    for matched_pps, expected in ((410, True), (600, False), (None, False)):
-        limits = [
-            {"state": "active", "destination": "198.18.0.1/32", "matched_pps": 400},
-            {"state": "refused", "destination": "198.18.0.0/24", "matched_pps": matched_pps},
-        ]
-        assert console.driver.execute_async_script(script, limits) == expected, limits
+def test_proposed_rule_is_ordered_and_counts_only_below_its_flood(start_lab, console):
+    lab = start_lab(make_small_flood_scenario())
+    victim = lab.get_manager(VICTIM_ASN)
+    incident_id = wait_for_limits(victim, {})["id"]
+    console.sign_in(victim)
+    console.driver.get(f"{victim.api_url}/#/incidents/{incident_id}")
+    console.wait_for_text("[aria-label='Proposed rules']", "within its budget")
+    console.click_label("Order")
+    console.submit_dialog()
+    console.wait_for_text("[aria-label=Entries] .badge.good", "limited")
+    choice = {"asn": INGRESS_ASN, "link": "b-edge", "mode": "pinned", "rate_pps": 5000}
+    victim.request("POST", f"/v1/incidents/{incident_id}/overrides", choice)
+    console.wait_for_text("[aria-label=Entries]", "below its limit")
 
 
 def test_new_prefix_incident_keeps_tolerated_rate_of_its_host(start_lab, console):

@@ -64,6 +64,20 @@ TEST_F(NotificationTrackerTest, ReportsUndecidedEntryOnceAfterUninterruptedHoldT
   EXPECT_THAT(poll_undecided(10), testing::IsEmpty());
 }
 
+TEST_F(NotificationTrackerTest, ReportsProposalWithItsCommandAndALastingOverload) {
+  incidents_ = {{.id = "i"}};
+  wire::IncidentFindings& findings = incidents_[0].findings;
+  findings.set_overload_cause(wire::OVERLOAD_CAUSE_OPERATOR_CHOICE);
+  findings.add_ingress()->set_link("edge");
+  findings.add_proposals()->mutable_limit()->set_link("edge");
+  for (int index = 0; index < 3; ++index) poll_ids();
+  const Json json = tracker_.find_notifications(incidents_, leases_, now_ += 1s).at(0);
+  EXPECT_EQ(json.at("event"), "limit_proposed");
+  EXPECT_THAT(json.value("text", ""), testing::EndsWith("bifrost limit order i 0 edge"));
+  for (int index = 0; index < 6; ++index) EXPECT_THAT(poll_ids(), testing::IsEmpty());
+  EXPECT_THAT(poll_ids(), testing::ElementsAre("victim_overloaded/i/operator_choice"));
+}
+
 TEST_F(NotificationTrackerTest, ReportsApprovalAndPlacementOncePerLiveLease) {
   const auto poll_state = [&](wire::LeaseState state) {
     leases_.resize(1);
