@@ -12,6 +12,7 @@ paths:
       operationId: submitAlert
       summary: Open an incident, or merge the alert into an open one
       security: [token: [operator]]
+      parameters: [$ref: "#/components/parameters/IfMatch"]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Alert"}}}
@@ -49,6 +50,7 @@ paths:
       operationId: setToleratedRate
       summary: Change the tolerated rate
       security: [token: [operator]]
+      parameters: [$ref: "#/components/parameters/IfMatch"]
       requestBody:
         required: true
         content:
@@ -58,7 +60,7 @@ paths:
               additionalProperties: false
               required: [tolerated_pps]
               properties:
-                tolerated_pps: {type: number, minimum: 0}
+                tolerated_pps: {oneOf: [{type: number, minimum: 0}, {const: automatic}]}
       responses:
         "200": {$ref: "#/components/responses/Incident"}
         default: {$ref: "#/components/responses/Error"}
@@ -66,6 +68,12 @@ paths:
       operationId: closeIncident
       summary: Close an incident and withdraw its limits
       security: [token: [operator]]
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+        - name: silence_s
+          in: query
+          description: Ignore the built-in detector for this traffic for at least this long.
+          schema: {type: integer, minimum: 0, maximum: 86400, default: 0}
       responses:
         "200": {$ref: "#/components/responses/Incident"}
         default: {$ref: "#/components/responses/Error"}
@@ -97,6 +105,7 @@ paths:
       operationId: setLinkOverride
       summary: Order, pin or lift the limit on one confirmed entry
       security: [token: [operator]]
+      parameters: [$ref: "#/components/parameters/IfMatch"]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Override"}}}
@@ -125,6 +134,7 @@ paths:
       operationId: submitAlertmanagerNotification
       summary: Open an incident for each firing alert; ignore resolved ones
       security: [token: [operator]]
+      parameters: [$ref: "#/components/parameters/IfMatch"]
       requestBody:
         required: true
         description: An Alertmanager webhook notification, version 4.
@@ -139,6 +149,7 @@ paths:
                 required: [incident_ids]
                 properties:
                   incident_ids: {type: array, items: {type: string}}
+                  confirmed: {type: boolean, description: A majority of the nodes has every alert.}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/traces:
@@ -201,6 +212,7 @@ paths:
       operationId: revokeAllLeases
       summary: Revoke every lease
       security: [token: [operator]]
+      parameters: [$ref: "#/components/parameters/IfMatch"]
       responses:
         "200": {$ref: "#/components/responses/Decision"}
         default: {$ref: "#/components/responses/Error"}
@@ -211,6 +223,7 @@ paths:
       operationId: revokeLease
       summary: Remove a limit and refuse its renewal
       security: [token: [operator]]
+      parameters: [$ref: "#/components/parameters/IfMatch"]
       responses:
         "200": {$ref: "#/components/responses/Decision"}
         default: {$ref: "#/components/responses/Error"}
@@ -222,6 +235,7 @@ paths:
       summary: Approve a lease, or lift its revocation
       security: [token: [operator]]
       parameters:
+        - $ref: "#/components/parameters/IfMatch"
         - name: expected_state
           in: query
           description: Fail with 409 unless the lease is still in this state.
@@ -372,6 +386,28 @@ paths:
           content: {text/plain: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/version:
+    get:
+      operationId: getVersion
+      summary: Get a version for the If-Match header of one change
+      parameters:
+        - name: consistency
+          in: query
+          description: With local, the manager does not read the other nodes first.
+          schema: {enum: [quorum, local], default: quorum}
+      responses:
+        "200":
+          description: The version. Every authorized GET also has one in its ETag header.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [etag, quorum]
+                properties:
+                  etag: {type: string}
+                  quorum: {type: boolean, description: It follows every confirmed change.}
+        default: {$ref: "#/components/responses/Error"}
+
   /healthz:
     get:
       operationId: getHealth
@@ -391,6 +427,13 @@ components:
 
   parameters:
     Id: {name: id, in: path, required: true, schema: {type: string}}
+    IfMatch:
+      name: If-Match
+      in: header
+      description: >-
+        The ETag of an earlier GET, as the version of this change. The request fails with 409 if it
+        would replace a later change.
+      schema: {type: string}
 
   requestBodies:
     Capture:
@@ -461,13 +504,15 @@ components:
         destination_port: {$ref: "#/components/schemas/Uint16"}
         upper_layer_length: {$ref: "#/components/schemas/Uint16"}
         observed_pps: {type: number, minimum: 0}
+        observed_bps: {type: number, minimum: 0}
         tolerated_pps: {type: number, minimum: 0, description: Replaces that of an open incident.}
 
     Incident:
       type: object
       description: >
         A list omits asn, minor, path, rate_history, sample_headers, capacity_pps,
-        never_limit_sources, members and history. A closed incident has the rates at its close.
+        never_limit_sources, members, history, tolerated_automatic and silenced_until_unix_s.
+        A closed incident has the rates at its close.
       required: [id, merged_ids, state, destination, vector, vector_pending, opened_unix_s,
                  opened_by, offered_pps, delivered_pps, tolerated_pps, ingress, reentries,
                  boundaries, undecided, limits, unreached]
@@ -541,6 +586,13 @@ components:
         copy_count:
           type: integer
           description: After a change, the replicas that hold it.
+        confirmed:
+          type: boolean
+          description: >-
+            After a change, whether a majority of the managers and enforcers hold it. Only an alert
+            succeeds without.
+        tolerated_automatic: {type: boolean, description: No operator or alert has set tolerated_pps.}
+        silenced_until_unix_s: {type: number, description: The end of the close's silence_s.}
 
     Entries:
       type: array

@@ -91,6 +91,7 @@ Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attem
 
 - [replication](replication.md): Replicas without a leader. *Partly superseded.*
 - [registers](registers.md): Versioned registers with majority confirmation.
+- [targets](targets.md): Incidents as a view of target registers, and what a close cannot know.
 - [decision-quorum](decision-quorum.md): Revocations and closes under lost and full disks.
 - [event-log-growth](event-log-growth.md): The cost of a long event log.
 - [roster-and-pki](roster-and-pki.md): The roster and certificates.

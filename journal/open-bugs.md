@@ -8,10 +8,7 @@ Most of these remain from a partial fix, whose `bug-*.md` file has the details. 
 | An outbound rule passes about 120% after a reroute | Real daemons and a unit test | The rule keeps part of the transit's share until the counts follow |
 | A plain ACK rule leads to a SYN rule on new clients | A unit test's log | Probably the dropped ACKs count as failed handshakes |
 | A restore undoes a revocation, or a saved ruleset revives a lease | Reading | No node of the member has stored the later decision |
-| A delayed change replaces a later one while the other replica is down | Reading | The replica that applies it lacks the later change |
 | An unlimited flood is shown as limited | Reading | [Signatures with the same rate count as one flood's](bug-unlimited-flood-shown-as-limited.md) |
 | A change from XDP leaves a gap, and a change back doubles drops | Real daemons | [The programs are detached at the start, and their counters stay pinned](bug-changed-data-plane-keeps-rules.md) |
 | A flood to closed ports is missed | Reading | [Its targets cannot be told from services without a sampled handshake](bug-flood-to-closed-ports.md) |
 | A flood of ICMP errors is late or missed | Real daemons | [It passes for the backscatter of the SYN flood](bug-firewall-errors-name-link.md), whichever link the SYN-ACKs took |
-| Alertmanager's repeated rate replaces an update | Real daemons | Only the latest alert's rate counts as a repetition, and only with a current history. `startsAt` is read in whole seconds |
-| One side of a partition closes an incident. The other acknowledges an alert and a rate, and the successor lacks the rate | Once, in a checked history of real daemons | Probably the rate is stored under the closed identifier. No fix was tried |

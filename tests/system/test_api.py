@@ -83,7 +83,7 @@ def test_every_operation_agrees_with_openapi_file(start_lab):
     assert client.call(victim, "POST", "/v1/incidents", ALERT)["id"] == incident["id"]
     notification = {"alerts": [{"status": "firing", "labels": ALERT}]}
     merged = client.call(victim, "POST", "/v1/webhooks/alertmanager", notification)
-    assert merged == {"incident_ids": [incident["id"]]}
+    assert merged == {"incident_ids": [incident["id"]], "confirmed": True}
     wait_for_limits(victim, {"b-edge": "active", "c-edge": "awaiting_approval"})
 
     def call_incident(method, suffix="", **options):
