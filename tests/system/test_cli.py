@@ -1,9 +1,11 @@
 """The operator's commands, against running managers."""
 
+import http.server
 import json
 import re
 import shutil
 import subprocess
+import threading
 import time
 from pathlib import Path
 
@@ -191,16 +193,41 @@ def test_manager_is_selected_by_flags_or_environment(start_lab):
         assert cause in result.stderr
 
 
-def test_unanswered_change_has_unknown_outcome(start_lab):
+def test_change_is_not_sent_to_manager_that_gives_no_version(start_lab):
     lab = start_lab(make_chain())
     manager = lab.get_manager(VICTIM_ASN)
     manager.pause()
     flags = ["--config", manager.config_file, "--timeout-s", 0.2]
-    assert "outcome is unknown" in run_program("bifrost", "alert", "198.18.0.1", *flags).stderr
+    assert "nothing was changed" in run_program("bifrost", "alert", "198.18.0.1", *flags).stderr
     assert "outcome" not in run_program("bifrost", "status", *flags).stderr
     replica = lab.get_manager(VICTIM_ASN, 1)
     expected_row = re.compile(r"replica 0 .* UTC .*cannot take over")
     wait_until(lambda: expected_row.search(run_cli(replica, "status")))
+    manager.resume()
+    assert manager.get("/v1/incidents")["incidents"] == []
+
+
+def test_unanswered_change_has_unknown_outcome_and_keeps_its_version():
+    sent_tags = []
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.send_header("ETag", '"1-2"')
+            self.end_headers()
+
+        def do_DELETE(self):
+            sent_tags.append(self.headers["If-Match"])
+            if len(sent_tags) == 1:
+                self.send_error(503)
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        flags = ["--api", f"http://127.0.0.1:{server.server_port}", "--token", "t" * 32]
+        result = run_program("bifrost", "incident", "close", "x", *flags)
+        server.shutdown()
+    assert "outcome is unknown" in result.stderr
+    assert set(sent_tags) == {'"1-2"'} and len(sent_tags) >= 2
 
 
 def test_status_warns_about_lost_decisions(start_lab):
