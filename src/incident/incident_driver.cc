@@ -536,6 +536,8 @@ EarlierFlood IncidentDriver::get_earlier_flood(const SampleStream& stream) const
 bool IncidentDriver::may_send_limit_request() const {
   if (settings_.mode != wire::REQUESTER_MODE_AUTOMATIC || has_harmful_rule_) return false;
   if (!settings_.members.is_whole_alliance() || !settings_.legacy_vector_ids.empty()) return false;
+  // It would also count the handshakes that a rule has made fail.
+  if (counts_.drops_acks()) return false;
   return !callbacks_.may_lack_close() && settings_.hosts.empty() &&
          settings_.aggregate_leases.empty() &&
          std::ranges::all_of(settings_.link_overrides, [](const auto& choice) {

@@ -334,6 +334,15 @@ class PlainAckRuleTest : public IncidentTest {
   Flow* clients_ = nullptr;
 };
 
+TEST_F(PlainAckRuleTest, ClientsWhoseAcksItDropsGetNoSynRule) {
+  limit_ack_flood();
+  clients_->path = kFromC;
+  for (int second = 0; second < 40; ++second) {
+    run_for(1s);
+    ASSERT_EQ(get_rules().size(), 1) << second << " s";
+  }
+}
+
 TEST_F(PlainAckRuleTest, SynFloodOnItsLinkIsLimited) {
   limit_ack_flood();
   add_flow(kFromC, 1000);
