@@ -83,6 +83,11 @@ Result<lab::VictimOutcome> play_victim_case(const VictimsOptions& options,
   BIFROST_ASSIGN(const lab::Json prefix_patch, lab::parse_json(options.prefix_patch));
   BIFROST_ASSIGN(const lab::Json scenario_patch, lab::parse_json(options.scenario_patch));
   document["networks"][0]["prefix_settings"][0].merge_patch(prefix_patch);
+  if (!options.program_file.empty()) {
+    // Commit 3ceab89 rejects this setting of the lab, and no prefix is shared.
+    for (lab::Json& network : document["networks"])
+      network["policy"]["shared_prefix_mode"] = nullptr;
+  }
   document.merge_patch(scenario_patch);
   BIFROST_ASSIGN(const lab::Scenario scenario, lab::parse_scenario(document));
 

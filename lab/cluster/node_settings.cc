@@ -60,7 +60,7 @@ void add_manager_settings(const Scenario& scenario, const NetworkLayout& network
   config["prefixes"] = scenario.get_network(network.asn).prefix_settings;
   config["policy"]["min_rate_pps"] = scenario.get_min_rate_pps();
   config["policy"]["shared_prefix_mode"] = "automatic";  // The lab's members trust each other.
-  config["policy"].update(scenario.get_network(network.asn).policy);
+  config["policy"].merge_patch(scenario.get_network(network.asn).policy);
 }
 
 void add_probe_settings(const Scenario& scenario, const NodeLayout& node, const ProbeSizing& sizing,
