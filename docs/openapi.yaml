@@ -540,6 +540,7 @@ components:
         baseline_pps: {type: "null", deprecated: true}
         driver: {type: [string, "null"], description: The replica that drives the incident.}
         observed_pps: {type: [number, "null"], description: From the alert.}
+        observed_bps: {type: [number, "null"], description: From the alert.}
         peak_pps: {type: [number, "null"]}
         flooded: {type: boolean, description: "An entry had a flood in the last 10 s, limited or not."}
         offered_pps: {type: number, description: Before the limits.}
@@ -579,6 +580,8 @@ components:
               unix_s: {type: number}
               offered_pps: {type: number}
               delivered_pps: {type: number}
+              offered_bps: {$ref: "#/components/schemas/BitRate"}
+              delivered_bps: {$ref: "#/components/schemas/BitRate"}
               offered_unknown: {type: boolean, description: The rate is only a lower bound.}
               delivered_unknown: {type: boolean}
         history: {$ref: "#/components/schemas/History"}

@@ -15,9 +15,17 @@ export function formatBitRate(bps) {
   return `${(bps / 1000 ** exponent).toFixed(exponent > 0 ? 1 : 0)} ${unit}bit/s`;
 }
 
-/** @param {DestinationSettings} subject */
-export function formatCapacity({capacity_pps: pps, capacity_bps: bps}) {
+/**
+ * @param {number | null} pps
+ * @param {number | null} [bps]
+ */
+function formatRates(pps, bps) {
   return [pps && formatRate(pps), bps && formatBitRate(bps)].filter(Boolean).join(', ');
+}
+
+/** @param {DestinationSettings} subject */
+export function formatCapacity(subject) {
+  return formatRates(subject.capacity_pps, subject.capacity_bps);
 }
 
 /** @param {Entry | IncidentSummary} subject */
@@ -59,8 +67,9 @@ export function formatConstant(name) {
 }
 
 /** @param {Override} override */
-export function formatOverride({mode, rate_pps: pps}) {
-  return pps === null ? mode : `${mode} at ${formatRate(pps)}`;
+export function formatOverride({mode, rate_pps: pps, rate_bps: bps}) {
+  const rates = formatRates(pps, bps);
+  return rates === '' ? mode : `${mode} at ${rates}`;
 }
 
 /** @param {LinkEvidence} evidence */

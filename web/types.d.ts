@@ -88,6 +88,7 @@ interface Override {
   direction: 'in' | 'out';
   mode: string;
   rate_pps: number | null;
+  rate_bps?: number;
 }
 
 interface Unreached {

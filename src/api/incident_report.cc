@@ -193,12 +193,12 @@ std::string describe_evidence(const Json& resource) {
 
 std::string describe_override(const Json& choice) {
   const std::string mode = choice.at("mode");
-  return choice.at("rate_pps").is_null() ? mode
-                                         : mode + " at " + format_rate(choice.at("rate_pps"));
+  const std::string rates = describe_packet_and_bit_rate(choice, "rate");
+  return rates == "-" ? mode : mode + " at " + rates;
 }
 
 std::string describe_lease_rate(const Json& lease) {
-  std::string text = describe_rate(lease.at("rate_pps"));
+  std::string text = describe_packet_and_bit_rate(lease, "rate");
   const Json classes = lease.value("classes", Json::object());
   for (const std::string name : {"verified", "retransmitted"}) {
     if (const double pps = classes.value(name + "_pps", 0.0); pps > 0) {

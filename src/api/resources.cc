@@ -113,6 +113,8 @@ Json convert_rate_point(const RatePoint& point) {
   return {{"unix_s", to_unix_seconds(point.time)},
           {"offered_pps", point.offered.pps},
           {"delivered_pps", point.delivered.pps},
+          {"offered_bps", to_bps_json(point.offered_bits.bps, point.offered.pps)},
+          {"delivered_bps", to_bps_json(point.delivered_bits.bps, point.delivered.pps)},
           {"offered_unknown", point.is_offered_unknown},
           {"delivered_unknown", point.is_delivered_unknown}};
 }
@@ -238,6 +240,7 @@ Json convert_incident_summary(const IncidentView& incident) {
   json["baseline_pps"] = nullptr;
   json["driver"] = incident.driver_name.empty() ? Json() : Json(incident.driver_name);
   json["observed_pps"] = to_pps_json(incident.observed_rate);
+  json["observed_bps"] = to_bps_json(incident.observed_bit_rate);
   json["peak_pps"] = to_pps_json(incident.peak_rate);
   json["offered_pps"] = findings.offered_pps();
   json["delivered_pps"] = findings.delivered_pps();
@@ -288,6 +291,7 @@ Json convert_incident(const IncidentView& incident, const Roster& roster, Asn lo
   json["rate_history"] = convert_all(incident.rate_history, convert_rate_point);
   json["sample_headers"] = convert_sample_headers(incident.findings.sample_inputs());
   json["capacity_pps"] = to_pps_json(incident.capacity);
+  json["capacity_bps"] = to_bps_json(incident.link_capacity);
   json["never_limit_sources"] = convert_prefixes(incident.exempt_sources);
   json["members"] = list_mentioned_members(json, roster);
   for (Json& boundary : json["boundaries"]) {

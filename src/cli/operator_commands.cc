@@ -219,6 +219,8 @@ void add_alert_command(CLI::App& app, const OperatorArgumentsPointer& arguments)
                             "Match only this destination port", *arguments);
   add_body_option<double>(alert, "--observed-pps", "observed_pps", "The flood's rate, if known",
                           *arguments);
+  add_body_option<double>(alert, "--observed-bps", "observed_bps", "The same in bit/s, for display",
+                          *arguments);
   add_body_option<double>(alert, "--tolerated-pps", "tolerated_pps",
                           "Flood traffic that may remain", *arguments);
   add_watch_options(alert, arguments->common);

@@ -290,8 +290,8 @@ void IncidentReplica::store_report(std::string driver_name, wire::DriverReport r
   const wire::IncidentFindings& findings = report_.findings();
   rate_history_.push_back({loop_.wall_now(), PacketRate{findings.offered_pps()},
                            PacketRate{findings.delivered_pps()}, findings.is_offered_unknown(),
-                           findings.is_delivered_unknown(),
-                           PacketRate{findings.other_vector_pps()}});
+                           findings.is_delivered_unknown(), PacketRate{findings.other_vector_pps()},
+                           BitRate{findings.offered_bps()}, BitRate{findings.delivered_bps()}});
 }
 
 void IncidentReplica::offer_samples(const SampleSet& samples) {

@@ -28,12 +28,16 @@ def test_incident_from_alert_to_closure(start_lab):
     assert run_cli(victim, "incident", "list") == "No incidents.\n"
     lab.sleep_until(3)
 
-    incident_id = run_cli(victim, "alert", "198.18.0.1", "--vector", "TCP-SYN", "--json")["id"]
+    options = ["--vector", "TCP-SYN", "--observed-bps", "2e9", "--json"]
+    incident = run_cli(victim, "alert", "198.18.0.1", *options)
+    assert incident["observed_bps"] == 2e9
+    incident_id = incident["id"]
     wait_for_limits(victim, {"b-edge": "active", "c-edge": "awaiting_approval"})
     assert "tcp_syn to 198.18.0.1/32" in run_cli(victim, "incident", "list")
     shown = run_cli(victim, "incident", "show", incident_id)
     assert "└─ AS64513 Network 64513, via a-b" in shown
     assert "└─ enters on external link c-edge" in shown
+    assert "kbit/s" in shown
     assert "750 pps" in run_cli(victim, "incident", "update", incident_id, "--tolerated-pps", 750)
 
     duplicate = run_cli(victim, "alert", "198.18.0.1", "--vector=tcp_syn", "--tolerated-pps=600")

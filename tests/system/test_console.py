@@ -350,6 +350,7 @@ def test_bit_rates_accompany_packet_rates(start_lab, console):
     console.sign_in(manager)
     console.wait_for_text("td", "udp to")
     console.click_label("udp to")
+    console.wait_for_text(".page-header", "Capacity: 10.0 Mbit/s")
     # 2,000 packets of 1,250 bytes a second, of which the limit passes under 5%.
     pattern = re.compile(r"kbit/s of (19|20)\.\d Mbit/s")
     wait_until(lambda: pattern.search("".join(console.read_texts(".tile"))), description="bits")

@@ -22,6 +22,8 @@ struct RatePoint {
   bool is_offered_unknown = false;  // See wire::IncidentFindings, also for the next fields.
   bool is_delivered_unknown = false;
   PacketRate other_vectors;
+  BitRate offered_bits;
+  BitRate delivered_bits;
 };
 
 struct IncidentView {

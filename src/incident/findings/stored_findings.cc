@@ -41,8 +41,8 @@ void load_snapshot(const FindingsSnapshot& snapshot, IncidentView& view) {
   for (const auto& point : snapshot.rate_history()) {
     view.rate_history.push_back({from_unix_ms(point.unix_ms()), PacketRate{point.offered_pps()},
                                  PacketRate{point.delivered_pps()}, point.is_offered_unknown(),
-                                 point.is_delivered_unknown(),
-                                 PacketRate{point.other_vector_pps()}});
+                                 point.is_delivered_unknown(), PacketRate{point.other_vector_pps()},
+                                 BitRate{point.offered_bps()}, BitRate{point.delivered_bps()}});
   }
 }
 
@@ -70,6 +70,8 @@ void store_snapshot(const IncidentView& view, FindingsSnapshot& snapshot) {
     message.set_is_offered_unknown(point.is_offered_unknown);
     message.set_is_delivered_unknown(point.is_delivered_unknown);
     message.set_other_vector_pps(static_cast<float>(point.other_vectors.pps));
+    message.set_offered_bps(static_cast<float>(point.offered_bits.bps));
+    message.set_delivered_bps(static_cast<float>(point.delivered_bits.bps));
   }
 }
 

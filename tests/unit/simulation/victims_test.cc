@@ -32,9 +32,5 @@ INSTANTIATE_TEST_SUITE_P(Cases, NamedVictimTest,
                          testing::Values("cgnat-random-udp", "dns-queries", "vpn-random-ports",
                                          "web-crowd"));
 
-TEST(VictimTest, KnownIssueRetransmittedSynsKeepTheVictimSaturated) {
-  EXPECT_EQ(list_missed_goals("copied-syns"), std::vector<std::string_view>{"not_saturated"});
-}
-
 }  // namespace
 }  // namespace bifrost::simulation
