@@ -5,7 +5,7 @@
 #include <map>
 #include <tuple>
 
-#include "packet/filter_inclusion.h"
+#include "packet/filter_algebra.h"
 
 namespace bifrost {
 namespace {
@@ -110,8 +110,8 @@ std::vector<TrafficFilter> find_capacity_aggregates(std::vector<TrafficFilter> f
   std::vector<TrafficFilter> replaced = originals;
   for (const TrafficFilter& filter : filters) std::erase(replaced, filter);
   std::erase_if(filters, [&](const TrafficFilter& filter) {
-    return std::ranges::none_of(
-        replaced, [&](const TrafficFilter& part) { return includes_filter(filter, part); });
+    return std::ranges::none_of(replaced,
+                                [&](const TrafficFilter& part) { return contains(filter, part); });
   });
   return filters;
 }

@@ -1,6 +1,6 @@
 #include "catalog/override_scope.h"
 
-#include "packet/filter_inclusion.h"
+#include "packet/filter_algebra.h"
 
 namespace bifrost {
 
@@ -17,11 +17,7 @@ bool applies_to_rule(const wire::IncidentEvent::LinkOverride& choice, const Traf
   if (!choice.has_scope()) return true;
   const Result<TrafficFilter> scope = from_wire(choice.scope());
   if (!scope) return true;
-  TrafficFilter traffic = rule;
-  traffic.destination = scope->destination;
-  if (!traffic.source_port)
-    traffic.source_port = get_vector_definition(rule.vector, false).source_port;
-  return !are_disjoint(*scope, traffic);
+  return intersects(*scope, replace_destination(rule, scope->destination));
 }
 
 }  // namespace bifrost

@@ -12,6 +12,7 @@
 #include "incident/planning/observations.h"
 #include "incident/planning/query_order.h"
 #include "incident/sampling/link_sample_request.h"
+#include "packet/filter_algebra.h"
 #include "trace/surveying_requester.h"
 #include "trace/validation.h"
 
@@ -502,7 +503,7 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
 TimePoint IncidentDriver::get_limited_flood_time(const TrafficFilter& filter) const {
   TimePoint time = TimePoint::min();
   for (const auto& [key, lease] : leases_.get_leases()) {
-    if (may_overlap(key.rule, filter)) time = std::max(time, lease.flood_time);
+    if (intersects_as_wider(key.rule, filter)) time = std::max(time, lease.flood_time);
   }
   return std::min(time, flood_time_);
 }
@@ -586,7 +587,7 @@ RoundRequest IncidentDriver::build_request(bool has_priority) const {
     for (const TrafficGroup& group : stream->groups) {
       if (!group.is_overlapped || std::ranges::count(filters, group.filter) == 0) continue;
       for (const TrafficGroup& earlier : std::span(stream->groups.data(), &group)) {
-        if (may_overlap(group.filter, earlier.filter)) add_filter(earlier.filter);
+        if (intersects_as_wider(group.filter, earlier.filter)) add_filter(earlier.filter);
       }
     }
   }

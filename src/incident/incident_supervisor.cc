@@ -9,7 +9,6 @@
 #include "incident/findings/stored_findings.h"
 #include "lease/lease.h"
 #include "packet/filter_algebra.h"
-#include "packet/filter_inclusion.h"
 
 namespace bifrost {
 namespace {

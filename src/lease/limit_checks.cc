@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "packet/filter_inclusion.h"
+#include "packet/filter_algebra.h"
 
 namespace bifrost {
 namespace {
@@ -119,7 +119,7 @@ std::optional<wire::LeaseStatus> check_support(const Lease& lease, const Enforce
 bool adds_only_exemptions(const TrafficFilter& wider, const TrafficFilter& filter) {
   TrafficFilter exempted = wider;
   exempted.pattern.excluded_sources = filter.pattern.excluded_sources;
-  return exempted == filter && wider != filter && includes_filter(wider, filter);
+  return exempted == filter && wider != filter && contains(wider, filter);
 }
 
 }  // namespace bifrost

@@ -4,6 +4,7 @@
 #include "common/protocol_limits.h"
 #include "lease/lease.h"
 #include "lease/limit_request.h"
+#include "packet/filter_algebra.h"
 
 namespace bifrost {
 namespace {
@@ -20,8 +21,9 @@ bool has_lease(const wire::EnforcementReport& report, const wire::Limit& limit) 
     const auto leased = from_wire(status.limit().filter());
     return leased && status.limit().link() == limit.link() &&
            status.limit().direction() == limit.direction() &&
-           (*leased == filter || (is_plain_udp && leased->destination == filter.destination &&
-                                  leased->vector != filter.vector && may_overlap(filter, *leased)));
+           (*leased == filter ||
+            (is_plain_udp && leased->destination == filter.destination &&
+             leased->vector != filter.vector && intersects_as_wider(filter, *leased)));
   });
 }
 

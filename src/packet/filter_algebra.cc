@@ -183,6 +183,16 @@ bool intersects(const TrafficFilter& first, const TrafficFilter& second) {
          have_common_packet(build_field_sets(first), build_field_sets(second));
 }
 
+bool intersects_as_wider(const TrafficFilter& wider, const TrafficFilter& other) {
+  const bool is_udp_part =
+      other.vector == wire::VECTOR_DNS_RESPONSE || other.vector == wire::VECTOR_FRAGMENT;
+  const bool is_on_branch =
+      wider.vector == wire::VECTOR_ANY
+          ? !wider.pattern.protocol || (other.vector == wire::VECTOR_ANY && other.pattern.protocol)
+          : wider.vector == other.vector || (wider.vector == wire::VECTOR_UDP && is_udp_part);
+  return is_on_branch && intersects(wider, other);
+}
+
 std::optional<TrafficFilter> intersect(const TrafficFilter& first, const TrafficFilter& second) {
   if (!intersects(first, second)) return std::nullopt;
   const bool is_first_narrower = get_vector_rank(first.vector) >= get_vector_rank(second.vector);

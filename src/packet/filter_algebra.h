@@ -20,4 +20,17 @@ bool intersects(const TrafficFilter& first, const TrafficFilter& second);
 // longer than validate_filter() allows.
 std::optional<TrafficFilter> intersect(const TrafficFilter& first, const TrafficFilter& second);
 
+// Nearly every vector intersects `fragment`, but a flood is divided into vectors as a tree: any
+// holds all others, and udp holds dns_response and fragment. These two are intersects() for filters
+// on one branch of that tree. The first also requires that `wider` is not the lower one.
+bool intersects_as_wider(const TrafficFilter& wider, const TrafficFilter& other);
+inline bool intersects_by_vector(const TrafficFilter& first, const TrafficFilter& second) {
+  return intersects_as_wider(first, second) || intersects_as_wider(second, first);
+}
+
+inline TrafficFilter replace_destination(TrafficFilter filter, const Prefix& destination) {
+  filter.destination = destination;
+  return filter;
+}
+
 }  // namespace bifrost

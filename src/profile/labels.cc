@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "packet/filter_algebra.h"
 #include "profile/plain_group.h"
 #include "profile/signature_selection.h"
 
@@ -78,8 +79,9 @@ std::vector<TrafficGroup> label_samples(const LabelInput& input) {
     if (!plain) continue;
     const auto add_plain_group = [&](const TrafficFilter& filter) {
       plain->filter = filter;
-      plain->is_overlapped = std::ranges::any_of(
-          groups, [&](const TrafficGroup& earlier) { return may_overlap(filter, earlier.filter); });
+      plain->is_overlapped = std::ranges::any_of(groups, [&](const TrafficGroup& earlier) {
+        return intersects_as_wider(filter, earlier.filter);
+      });
       groups.push_back(*plain);
     };
     if (const auto filter = find_source_filter(traffic); filter && free_signature_count > 0) {
@@ -124,15 +126,6 @@ bool has_suspect_traffic(std::span<const TrafficGroup> groups,
     }
   }
   return false;
-}
-
-bool may_overlap(const TrafficFilter& filter, const TrafficFilter& other) {
-  if (is_catch_all(filter)) return true;
-  if (filter.vector == other.vector) {
-    return filter.vector != wire::VECTOR_ANY || filter.pattern.protocol == other.pattern.protocol;
-  }
-  return filter.vector == wire::VECTOR_UDP &&
-         (other.vector == wire::VECTOR_DNS_RESPONSE || other.vector == wire::VECTOR_FRAGMENT);
 }
 
 }  // namespace bifrost

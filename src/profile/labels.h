@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/clock.h"
+#include "packet/filter_inclusion.h"
 #include "profile/observed_packet.h"
 
 namespace bifrost {
@@ -98,8 +99,5 @@ std::optional<size_t> find_group(std::span<const TrafficGroup> groups,
 // False if no link of `samples` is likely to get a flood verdict, so that they need not be traced.
 bool has_suspect_traffic(std::span<const TrafficGroup> groups,
                          std::span<const ObservedPacket> samples);
-
-// True if `other`, an earlier group's filter, may match packets that `filter` matches.
-bool may_overlap(const TrafficFilter& filter, const TrafficFilter& other);
 
 }  // namespace bifrost

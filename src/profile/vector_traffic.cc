@@ -5,6 +5,7 @@
 #include <map>
 
 #include "common/protocol_limits.h"
+#include "packet/filter_algebra.h"
 #include "profile/flood_signature.h"
 
 namespace bifrost {
@@ -249,7 +250,7 @@ std::vector<VectorTraffic> split_by_vector(const LabelInput& input) {
     // A limit on all vectors, or for a part of the destination, is not one of this incident's
     // groups. One on the DNS responses or fragments among its UDP packets is.
     if (limited.filter.destination != filter.destination ||
-        (limited.filter.vector != filter.vector && !may_overlap(filter, limited.filter)) ||
+        (limited.filter.vector != filter.vector && !intersects_as_wider(filter, limited.filter)) ||
         (limited.filter == filter && is_catch_all(filter) && !samples.contains(filter))) {
       continue;
     }

@@ -9,7 +9,7 @@
 #include "incident/findings/limit_history.h"
 #include "incident/planning/lease_set.h"
 #include "lease/lease.h"
-#include "packet/filter_inclusion.h"
+#include "packet/filter_algebra.h"
 
 namespace bifrost {
 namespace {
@@ -206,7 +206,7 @@ class SharedDropCounter {
       double own_pps = dropped_pps;
       for (auto& [earlier, unassigned_pps] :
            drops_ | std::views::take(earlier_count) | std::views::reverse) {
-        if (earlier.link != key->link || !may_match_same_packets(earlier.rule, key->rule)) continue;
+        if (earlier.link != key->link || !intersects_by_vector(earlier.rule, key->rule)) continue;
         const double pps = std::min(own_pps, unassigned_pps);
         unassigned_pps -= pps;
         own_pps -= pps;

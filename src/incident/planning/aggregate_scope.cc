@@ -4,7 +4,7 @@
 
 #include "incident/planning/rule_replacement.h"
 #include "incident/sampling/host_traffic.h"
-#include "packet/filter_inclusion.h"
+#include "packet/filter_algebra.h"
 
 namespace bifrost {
 namespace {
@@ -105,9 +105,9 @@ std::vector<TrafficFilter> AggregateScope::list_limited_parts(const LimitKey& ke
       continue;
     }
     const TrafficFilter whole_part = replace_destination(key.rule, rule.destination);
-    if (includes_filter(rule, whole_part)) {
+    if (contains(rule, whole_part)) {
       parts_by_destination.insert_or_assign(rule.destination, whole_part);
-    } else if (includes_filter(whole_part, rule)) {
+    } else if (contains(whole_part, rule)) {
       parts_by_destination.try_emplace(rule.destination, rule);
     }
   }
@@ -220,7 +220,7 @@ bool AggregateScope::keep_spread_flood(const LimitKey& key, DesiredLimit& desire
     }
     const double host_pps = lease.count ? lease.count->peak_pps : 0;
     replaces_host_rule |=
-        other.rule.destination != key.rule.destination && includes_filter(key.rule, other.rule) &&
+        other.rule.destination != key.rule.destination && contains(key.rule, other.rule) &&
         desired.limit.rate_pps() * host_pps <=
             get_max_equivalent_pps(settings_, lease.requested, host_pps) * desired.flood_pps;
   }
@@ -310,7 +310,7 @@ size_t AggregateScope::count_missing_host_rules(const LimitKey& key, TimePoint n
     const auto limits_part = [&](const auto& element) {
       const TrafficFilter& rule = element.first.rule;
       return element.second.is_in_force() && rule.destination == part.destination &&
-             may_match_same_packets(rule, part);
+             intersects_by_vector(rule, part);
     };
     return (!count || count->peak_pps > kMinFloodPps) &&
            std::ranges::none_of(leases_.find_link_leases(key.link), limits_part);

@@ -4,7 +4,7 @@
 
 #include "incident/planning/rule_replacement.h"
 #include "incident/sampling/host_traffic.h"
-#include "packet/filter_inclusion.h"
+#include "packet/filter_algebra.h"
 
 namespace bifrost {
 namespace {
@@ -45,7 +45,7 @@ bool EnclosingRules::is_covered(const LimitKey& key, DesiredLimit& desired) cons
       continue;
     }
     if (lease.has_missing_host_rule_count()) {
-      if (lease.missing_host_rule_count() == 1 && may_match_same_packets(wider->rule, key.rule)) {
+      if (lease.missing_host_rule_count() == 1 && intersects_by_vector(wider->rule, key.rule)) {
         desired.replaceable_lease_ids.push_back(lease.status().lease_id());
       }
       continue;

@@ -4,6 +4,7 @@
 
 #include "common/protocol_limits.h"
 #include "incident/planning/observations.h"
+#include "packet/filter_algebra.h"
 
 namespace bifrost {
 namespace {
@@ -28,7 +29,7 @@ std::optional<LinkCount> bound_overlapped_count(const PlanInput& input, const Di
   if (!group.is_overlapped || own == groups.end() || !total) return std::nullopt;
   LinkCount rest = *total;
   for (const TrafficGroup& earlier : std::ranges::subrange(groups.begin(), own)) {
-    if (!may_overlap(group.filter, earlier.filter)) continue;
+    if (!intersects_as_wider(group.filter, earlier.filter)) continue;
     const std::optional<LinkCount> part = input.counts.find_count(link, earlier.filter, input.now);
     const bool is_comparable = part && part->counted_duration >= kMinComparableDuration;
     const bool covers_peak = is_comparable && part->time - part->counted_duration <

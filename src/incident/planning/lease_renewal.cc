@@ -7,7 +7,7 @@
 #include "incident/planning/observations.h"
 #include "incident/planning/rate_allocation.h"
 #include "incident/planning/verdicts.h"
-#include "packet/filter_inclusion.h"
+#include "packet/filter_algebra.h"
 
 namespace bifrost {
 namespace {
@@ -135,7 +135,7 @@ bool is_replaced_by_vector_rules(const PlanInput& input, const LimitKey& key) {
   if (!is_catch_all_rule(key.rule)) return false;
   bool has_vector_rule = false;
   for (const auto& [other, lease] : input.leases.find_link_leases(key.link)) {
-    if (other.rule == key.rule || !includes_filter(key.rule, other.rule)) continue;
+    if (other.rule == key.rule || !contains(key.rule, other.rule)) continue;
     if (!lease.is_in_force() || lease.state_time > input.now - kMinComparableDuration) return false;
     has_vector_rule = true;
   }

@@ -4,7 +4,7 @@
 
 #include "evidence/limit_decision.h"
 #include "lease/lease.h"
-#include "packet/filter_inclusion.h"
+#include "packet/filter_algebra.h"
 
 namespace bifrost {
 namespace {
@@ -34,7 +34,7 @@ double sum_link_maxima(const LeaseSet::Leases& leases, Function get_pps) {
     std::ranges::stable_sort(rates, std::greater{}, &RuleRate::first);
     std::vector<const TrafficFilter*> counted_rules;
     for (const auto& [pps, rule] : rates) {
-      const auto is_disjoint = [&](const auto* counted) { return are_disjoint(*counted, *rule); };
+      const auto is_disjoint = [&](const auto* counted) { return !intersects(*counted, *rule); };
       if (pps <= 0 || !std::ranges::all_of(counted_rules, is_disjoint)) continue;
       counted_rules.push_back(rule);
       sum_pps += pps;

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "packet/filter_algebra.h"
+
 namespace bifrost {
 namespace {
 
@@ -27,7 +29,7 @@ struct OverlapTally {
 // A strict order, so that two rules never leave their common packets to each other.
 bool has_wider_vector(const TrafficFilter& wider, const TrafficFilter& rule) {
   return wider.vector != rule.vector && wider.destination.overlaps(rule.destination) &&
-         (rule.vector == wire::VECTOR_FRAGMENT || may_overlap(wider, rule));
+         (rule.vector == wire::VECTOR_FRAGMENT || intersects_as_wider(wider, rule));
 }
 
 OverlapCandidates list_candidates(std::span<SampleStream* const> streams,

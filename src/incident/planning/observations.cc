@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "incident/planning/limit_overlaps.h"
+#include "packet/filter_algebra.h"
 
 namespace bifrost {
 namespace {
@@ -13,7 +14,7 @@ constexpr Duration kMaxAckDelay = 4s;
 // True if `rule` limits the DNS responses or fragments among the UDP packets of `filter`.
 bool is_narrower_vector(const TrafficFilter& rule, const TrafficFilter& filter) {
   return filter.vector == wire::VECTOR_UDP && rule.vector != filter.vector &&
-         rule.destination == filter.destination && may_overlap(filter, rule);
+         rule.destination == filter.destination && intersects_as_wider(filter, rule);
 }
 
 // A rule on all ACKs makes the link's clients look like a SYN flood. Only as many handshakes count
@@ -32,10 +33,6 @@ wire::Placement get_placement(EntryKind kind) {
 
 bool is_catch_all_rule(const TrafficFilter& rule) {
   return rule.vector == wire::VECTOR_ANY && !rule.pattern.protocol;
-}
-
-bool may_share_vector(const TrafficFilter& first, const TrafficFilter& second) {
-  return may_overlap(first, second) || may_overlap(second, first);
 }
 
 TrafficFilter update_exemptions(TrafficFilter rule, const IncidentSettings& settings) {
@@ -68,7 +65,7 @@ std::optional<LinkCount> count_group(const LinkCounts& counts, const DirectedLin
   std::optional<LinkCount> count = count_filter(counts, link, groups, group, now);
   if (!count || !group.is_overlapped) return count;
   for (const TrafficGroup& earlier : groups.first(&group - groups.data())) {
-    if (!may_overlap(group.filter, earlier.filter)) continue;
+    if (!intersects_as_wider(group.filter, earlier.filter)) continue;
     const std::optional<LinkCount> part = counts.find_count(link, earlier.filter, now);
     const bool is_comparable = part && part->counted_duration >= kMinComparableDuration;
     count->offered_pps = is_comparable ? std::max(0.0, count->offered_pps - part->offered_pps) : 0;

@@ -9,8 +9,6 @@ wire::Placement get_placement(EntryKind kind);
 
 bool is_catch_all_rule(const TrafficFilter& rule);
 
-bool may_share_vector(const TrafficFilter& first, const TrafficFilter& second);
-
 // Returns `rule` with the current exempt sources.
 TrafficFilter update_exemptions(TrafficFilter rule, const IncidentSettings& settings);
 

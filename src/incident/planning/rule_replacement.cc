@@ -2,7 +2,7 @@
 
 #include "incident/planning/link_overrides.h"
 #include "incident/planning/observations.h"
-#include "packet/filter_inclusion.h"
+#include "packet/filter_algebra.h"
 
 namespace bifrost {
 namespace {
@@ -79,7 +79,7 @@ bool passes_equivalent_rate(const PlanInput& input, const Verdicts& verdicts, co
 bool is_within_enforced_rule(const PlanInput& input, const LeaseKey& host) {
   return std::ranges::any_of(input.leases.find_link_leases(host.link), [&](const auto& element) {
     return element.first.rule.destination == input.settings.filter.destination &&
-           element.second.is_in_force() && includes_filter(element.first.rule, host.rule);
+           element.second.is_in_force() && contains(element.first.rule, host.rule);
   });
 }
 
@@ -157,7 +157,7 @@ bool is_replaced(const PlanInput& input, const Verdicts& verdicts, const LimitKe
     const bool lacks_capacity = is_own && lease.is_refused_for(wire::REFUSAL_CAPACITY) &&
                                 !input.leases.replaces_leases(key.link.asn);
     if ((!lease.is_in_force() && !lacks_capacity) ||
-        !(includes_filter(other.rule, key.rule) ||
+        !(contains(other.rule, key.rule) ||
           (is_own && matches_limited_flood(verdicts, other.rule, key,
                                            lacks_capacity ? 1 : kMinMatchedSampleRatio)))) {
       return false;
@@ -186,7 +186,7 @@ void list_replaceable_leases(const PlanInput& input, const Verdicts& verdicts,
         !passes_equivalent_rate(input, verdicts, key, rate_pps, host_key)) {
       continue;
     }
-    if (host.link == key.link && includes_filter(key.rule, host.rule)) {
+    if (host.link == key.link && contains(key.rule, host.rule)) {
       ids.insert(ids.begin(), lease.status->lease_id());
     } else if (host.link == key.link ? matches_limited_flood(verdicts, key.rule, host_key, 1)
                                      : is_within_enforced_rule(input, host)) {

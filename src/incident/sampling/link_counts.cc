@@ -7,7 +7,6 @@
 #include "evidence/link_map.h"
 #include "lease/rule.h"
 #include "packet/filter_algebra.h"
-#include "packet/filter_inclusion.h"
 
 namespace bifrost {
 namespace {
@@ -177,7 +176,7 @@ LinkCounts::HidingRules LinkCounts::estimate_hidden_drops(Asn asn,
   for (auto& [key, rule] : rules) {
     const auto shows_flood = [&key = key](const HidingRules::value_type& other) {
       return other.second.is_saturated && other.first.first == key.first &&
-             includes_filter(other.first.second, key.second);
+             contains(other.first.second, key.second);
     };
     if (std::ranges::none_of(rules, shows_flood)) rule.hidden_pps = 0;
   }
@@ -191,13 +190,13 @@ double LinkCounts::sum_hidden_pps(const MemberCounts& member, const LinkCount& c
   bool may_count_twice = false;
   std::vector<std::pair<const TrafficFilter*, TimePoint>> added_rules;
   for (const auto& [key, rule] : member.hiding_rules) {
-    if (key.first != link || rule.hidden_pps == 0 || !includes_filter(filter, key.second)) continue;
+    if (key.first != link || rule.hidden_pps == 0 || !contains(filter, key.second)) continue;
     sum_pps += rule.hidden_pps;
     max_pps = std::max(max_pps, rule.hidden_pps);
     // A rule's rate includes the drops of a new, overlapping one until it has been measured again.
     for (const auto& [other, first_time] : added_rules) {
       may_count_twice |= std::max(first_time, rule.first_time) > member.time - kMinDropInterval &&
-                         !are_disjoint(*other, key.second);
+                         intersects(*other, key.second);
     }
     added_rules.emplace_back(&key.second, rule.first_time);
   }

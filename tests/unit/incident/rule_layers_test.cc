@@ -61,6 +61,35 @@ TEST_P(RuleLayerTest, SignatureDropsFloodAndNoClient) {
   EXPECT_EQ(clients_.dropped_count + other_clients_.dropped_count, 0);
 }
 
+TEST_F(IncidentTest, RuleSparesTheServicesPortAndAnOlderRelayAcceptsItsWatch) {
+  Flow& clients = add_flow(kFromC, 300);
+  clients.spec.vector = wire::VECTOR_UDP;
+  clients.spec.destination_port = 51820;
+  start_alliance();
+  run_for(10s);
+  int extended_watch_count = 0;
+  network_.set_interceptor([&](const NodeId&, const NodeId&, wire::Envelope& message) {
+    wire::Request request;
+    request.ParseFromString(message.delegation().request().payload());
+    for (wire::TrafficFilter filter : request.query().watch().further_filters()) {
+      if (!filter.pattern().has_extension()) continue;
+      ++extended_watch_count;
+      filter.mutable_pattern()->clear_extension();
+      EXPECT_TRUE(from_wire(filter));
+    }
+    return true;
+  });
+  Flow& flood = add_flow(kFromC, 4000);
+  flood.spec.vector = wire::VECTOR_UDP;
+  flood.spec.destination_ports = {0, UINT16_MAX};
+  open_incident({.filter = {make_alert().filter.destination, wire::VECTOR_UDP}});
+  run_for(5s);
+  EXPECT_LT(measure_delivered_pps(flood, 10s), 0.02 * flood.pps);
+  EXPECT_EQ(clients.dropped_count, 0);
+  EXPECT_GT(extended_watch_count, 0);
+  network_.set_interceptor(nullptr);
+}
+
 TEST_P(RuleLayerTest, SignatureFollowsChangingFlood) {
   start_flood();
   for (const uint16_t window : {1024, 2048, 512, 4096}) {

@@ -82,6 +82,18 @@ TEST_P(FilterAlgebraTest, MatcherAndWireFormatKeepEveryCondition) {
 
 INSTANTIATE_TEST_SUITE_P(Families, FilterAlgebraTest, testing::Bool());
 
+TEST(VectorTreeTest, RelatesOnlyIntersectingFiltersOfOneBranch) {
+  const TrafficFilter udp{.vector = wire::VECTOR_UDP};
+  const TrafficFilter fragment{.vector = wire::VECTOR_FRAGMENT};
+  EXPECT_TRUE(intersects_as_wider(udp, fragment));
+  EXPECT_FALSE(intersects_as_wider(fragment, udp));
+  EXPECT_TRUE(intersects_by_vector(fragment, udp));
+  EXPECT_TRUE(intersects_by_vector(fragment, {}));
+  EXPECT_FALSE(intersects_by_vector(fragment, {.vector = wire::VECTOR_TCP_SYN}));
+  EXPECT_FALSE(intersects_by_vector(
+      fragment, {.vector = wire::VECTOR_UDP, .pattern = {.is_fragment = false}}));
+}
+
 TEST(ExtendedPatternTest, OlderNodeRejectsTheRuleButAcceptsTheWatch) {
   const TrafficFilter plain{*parse_prefix("198.18.0.1"), wire::VECTOR_UDP};
   TrafficFilter filter = plain;
