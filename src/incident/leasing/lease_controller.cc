@@ -565,6 +565,12 @@ void LeaseController::record_order_result(const LeaseKey& key, wire::LeaseStatus
     record_status(key, status, order_time);
   }
   if (lease.is_held() && !is_refused) {
+    // The member ignores an order whose nonce is older than that of another driver's order, and
+    // answers with the lease as it is. The difference makes this driver order again.
+    if (status.has_requested_pps() &&
+        std::abs(status.requested_pps() - lease.requested.rate_pps()) > kMinRuleRate.pps) {
+      lease.requested = lease.status->limit();
+    }
     lease.failure_count = 0;
     lease.next_order_time = order_time + std::clamp((lease.expiry_time - order_time) / 3,
                                                     Duration(1s), kLeaseRenewalInterval);
