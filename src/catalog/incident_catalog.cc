@@ -82,9 +82,14 @@ const TargetEntry* IncidentCatalog::apply_target_register(const wire::Register& 
   const wire::TargetRegister::Alert& alert = entry->value.alert();
   if (alert.record_id() != alert.incident_id() && validate_name(alert.record_id())) {
     WallTime& repeated_at = get_record(alert.record_id()).repeated_at;
-    repeated_at = std::max(repeated_at, from_unix_ms(alert.unix_ms()));
-    // A late alert takes its host out of an aggregate.
-    if (groups_ && !groups_->aggregates.empty()) groups_.reset();
+    const WallTime time = std::max(repeated_at, from_unix_ms(alert.unix_ms()));
+    // The first late alert takes its host out of an aggregate.
+    const auto ends_service = [&](const IncidentRecord* aggregate) {
+      const WallTime end_time = aggregate->opened_at + kAggregatedBurstDuration;
+      return repeated_at <= end_time && time > end_time;
+    };
+    if (groups_ && std::ranges::any_of(groups_->aggregates, ends_service)) groups_.reset();
+    repeated_at = time;
   }
   return entry;
 }

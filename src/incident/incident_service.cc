@@ -45,7 +45,7 @@ IncidentService::IncidentService(EventLoop& loop, Transport& transport, Register
 
 void IncidentService::submit_alert(const Alert& alert, ChangeCallback on_done) {
   alerts_.submit_alert(alert, std::move(on_done));
-  schedule_update(is_detector(alert.actor) ? kUpdateInterval : 0s);
+  schedule_update(kUpdateInterval);
 }
 
 void IncidentService::submit_alerts(std::vector<Alert> alerts, const ChangeCallback& on_done) {
@@ -214,6 +214,11 @@ std::vector<IncidentView> IncidentService::list_incidents() const {
 
 void IncidentService::handle_target_register(const std::string& key, const TargetEntry* entry) {
   detector_holds_.apply_register(key, entry);
+  // An update costs time for each open record, and a repeated alert rarely changes one.
+  const bool is_repeatable = entry != nullptr && (entry->value.has_alert() ||
+                                                  entry->value.alert_rate().has_first_time_us() ||
+                                                  entry->value.webhook_rate().has_first_time_us());
+  schedule_update(is_repeatable ? kUpdateInterval : 0s);
   if (entry == nullptr) return;
   lifecycle_.handle_target_register(*entry);
   if (entry->value.has_alert() && !store_.is_writing()) remote_alert_keys_.insert(key);

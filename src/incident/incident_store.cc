@@ -26,18 +26,17 @@ IncidentStore::IncidentStore(EventLoop& loop, RegisterStore& registers, EventLog
     for (const std::string& id : closed_ids) {
       if (const IncidentRecord* closed = catalog_.find_record(id)) handlers_.on_close(*closed);
     }
-    handlers_.on_change();
+    handlers_.on_record_change();
   });
   registers.subscribe(kTargetKeyPrefix, [this](std::span<const wire::Register> changes) {
     for (const wire::Register& change : changes)
       handlers_.on_target_register(change.key(), catalog_.apply_target_register(change));
-    handlers_.on_change();
   });
   log.subscribe([this](const wire::Event& event) {
     if (!event.has_incident()) return;
     importer_.import_event(event);
     catalog_.apply_event(event);
-    handlers_.on_change();
+    if (event.incident().has_closed()) handlers_.on_record_change();
   });
 }
 

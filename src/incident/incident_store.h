@@ -22,7 +22,7 @@ class IncidentStore {
     std::function<void(const IncidentRecord& primary)> on_close;
     // `entry` is null for a deleted register.
     std::function<void(const std::string& key, const TargetEntry* entry)> on_target_register;
-    std::function<void()> on_change;
+    std::function<void()> on_record_change;
   };
 
   // Subscribes to `registers` and `log`. Construct before the loop runs.
