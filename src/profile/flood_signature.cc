@@ -203,6 +203,13 @@ struct Coverage {
   double normal = 0;
 };
 
+// The conditions among which a search chooses.
+enum class Conditions : uint8_t {
+  kAll,
+  kNewValues,  // Those that exclude all normal packets.
+  kValueSets,
+};
+
 class HeaderSearch {
  public:
   HeaderSearch(const PacketPointers& traffic, const PacketPointers& normal,
@@ -214,10 +221,9 @@ class HeaderSearch {
         normal_scale_(normal),
         max_normal_count_(max_normal_fraction * normal_count_) {}
 
-  // With `needs_new_value`, the first condition must exclude all normal packets.
-  std::optional<TrafficFilter> narrow_filter(TrafficFilter filter, bool needs_new_value) {
+  std::optional<TrafficFilter> narrow_filter(TrafficFilter filter, Conditions conditions) {
     for (size_t count = 0; count < kMaxConditionCount && !normal_.empty(); ++count) {
-      const std::optional<Condition> condition = select_condition(filter, needs_new_value);
+      const std::optional<Condition> condition = select_condition(filter, conditions);
       if (!condition) break;
       filter = add_condition(std::move(filter), *condition);
       traffic_ = select_packets(traffic_, filter);
@@ -254,7 +260,7 @@ class HeaderSearch {
 
   // Maximizes FOIL's gain: the traffic that is kept, times the rise in log precision.
   std::optional<Condition> select_condition(const TrafficFilter& filter,
-                                            bool needs_new_value) const {
+                                            Conditions conditions) const {
     const Coverage current{sum_weights(traffic_) / traffic_weight_,
                            normal_scale_.count_packets(normal_) / normal_count_};
     const double min_traffic = is_precise() ? kMinKeptFraction * current.traffic : 0;
@@ -262,7 +268,9 @@ class HeaderSearch {
     double best_gain = 0;
     double min_gain = 0;
     const auto consider = [&](const Condition& condition, const Coverage& coverage) {
-      if (coverage.traffic <= min_traffic || (needs_new_value && coverage.normal > 0)) return;
+      if (coverage.traffic <= min_traffic ||
+          (conditions == Conditions::kNewValues && coverage.normal > 0))
+        return;
       const double gain =
           coverage.traffic * (compute_log_precision(coverage) - compute_log_precision(current));
       if (gain <= min_gain) return;
@@ -270,7 +278,7 @@ class HeaderSearch {
       best_gain = min_gain = gain;
     };
     for (const Field field : kFields) {
-      if (!can_add_field(filter, field)) continue;
+      if (conditions == Conditions::kValueSets || !can_add_field(filter, field)) continue;
       min_gain = best_gain * kMinGainRatio;
       const bool is_range = field == Field::kMaxLength ||
                             (field == Field::kMinLength && filter.pattern.upper_layer_lengths);
@@ -282,14 +290,15 @@ class HeaderSearch {
     for (const Field field : kSetFields) {
       if (!can_add_field(filter, field)) continue;
       min_gain = best_gain * kMinGainRatio;
-      const auto [values, coverage] = find_value_set(field, filter.destination.address.is_ipv6);
-      if (!values.empty() && excludes_more_than_chance(current, coverage))
-        consider({field, 0, values}, coverage);
+      for (const auto& [values, coverage] :
+           measure_sets(field, filter.destination.address.is_ipv6)) {
+        if (excludes_more_than_chance(current, coverage)) consider({field, 0, values}, coverage);
+      }
     }
     return best_condition;
   }
 
-  std::pair<FieldSet, Coverage> find_value_set(Field field, bool is_ipv6) const {
+  std::map<FieldSet, Coverage> measure_sets(Field field, bool is_ipv6) const {
     ValueUses uses;
     for (const ObservedPacket* packet : traffic_) {
       if (const auto value = get_field(*packet, field)) uses[*value].add_traffic(*packet);
@@ -298,15 +307,18 @@ class HeaderSearch {
       if (const auto value = get_field(*packet, field))
         uses[*value].add_normal(*packet, normal_scale_.count_packet(*packet) / normal_count_);
     }
-    const FieldSet values = field == Field::kProtocolSet ? find_unused_protocols(uses, is_ipv6)
-                                                         : find_unused_ports(uses);
-    Coverage coverage;
-    for (const auto& [value, use] : uses) {
-      if (!contains_value(values, value)) continue;
-      coverage.traffic += use.traffic_weight / traffic_weight_;
-      coverage.normal += use.normal_fraction;
+    std::map<FieldSet, Coverage> sets;
+    for (const FieldSet& values : field == Field::kProtocolSet
+                                      ? find_unused_protocols(uses, is_ipv6)
+                                      : find_unused_ports(uses)) {
+      Coverage& coverage = sets[values];
+      for (const auto& [value, use] : uses) {
+        if (!contains_value(values, value)) continue;
+        coverage.traffic += use.traffic_weight / traffic_weight_;
+        coverage.normal += use.normal_fraction;
+      }
     }
-    return {values, coverage};
+    return sets;
   }
 
   std::map<uint16_t, Coverage> measure_values(Field field) const {
@@ -472,16 +484,24 @@ std::optional<TrafficFilter> find_header_signature(const TrafficFilter& base,
                                                    const PacketPointers& normal,
                                                    double max_normal_fraction) {
   HeaderSearch search(traffic, normal, max_normal_fraction);
-  std::optional<TrafficFilter> signature = search.narrow_filter(base, false);
+  std::optional<TrafficFilter> signature = search.narrow_filter(base, Conditions::kAll);
   PacketPointers matched = signature ? search.get_matched_traffic() : PacketPointers();
   // The first condition may have selected a service that has risen, and excluded a smaller flood.
   if (matched.size() < kMinGroupSampleCount) {
     HeaderSearch retry(traffic, normal, max_normal_fraction);
-    if (auto other = retry.narrow_filter(base, true);
+    if (auto other = retry.narrow_filter(base, Conditions::kNewValues);
         other && retry.get_matched_traffic().size() >= kMinGroupSampleCount) {
       signature = std::move(other);
       matched = retry.get_matched_traffic();
     }
+  }
+  // A length may gain most at first, although the ports alone separate the whole flood.
+  HeaderSearch set_search(traffic, normal, max_normal_fraction);
+  if (auto sets = set_search.narrow_filter(base, Conditions::kValueSets);
+      sets &&
+      sum_weights(set_search.get_matched_traffic()) > kMinGainRatio * sum_weights(matched)) {
+    signature = std::move(sets);
+    matched = set_search.get_matched_traffic();
   }
   if (signature && !base.upper_layer_length) allow_for_inserted_mss(*signature, matched, normal);
   return signature;

@@ -25,13 +25,13 @@ struct ReceivedCount {
   double get_error() const { return 3 * std::sqrt(variance); }
 };
 
-// Each DNS query of a socket has a match of its own.
+// Each DNS query of a socket has a match of its own, and so has the SYN of a connection.
 FlowKey get_matched_key(const ReceivedSamples& received, size_t index, const FlowMatch& match) {
   if (!received.quoted_flows.empty() && received.quoted_flows[index] != 0)
     return received.quoted_flows[index];
   const DigestInput& input = received.samples[index].input;
   const FlowKey key = get_flow_key(input, FlowDirection::kReceived);
-  return match.role == wire::FLOW_ROLE_REQUESTER ? get_request_key(key, input) : key;
+  return match.role == wire::FLOW_ROLE_REQUESTER ? ~get_request_key(key, input) : key;
 }
 
 // Returns the most packets that the flow of `match` can solicit during `duration`.

@@ -42,11 +42,12 @@ std::vector<uint16_t> list_used_values(const ValueUses& uses, const auto& is_use
   return values;
 }
 
-FieldSet require_spread_traffic(const ValueUses& uses, FieldSet values) {
+void add_other_values(const ValueUses& uses, const FieldSet& used, std::vector<FieldSet>& sets) {
+  const FieldSet values = complement_ranges(normalize_ranges(used));
   const size_t value_count = std::ranges::count_if(uses, [&](const auto& element) {
     return element.second.traffic_count > 0 && contains_value(values, element.first);
   });
-  return value_count >= kMinGroupSampleCount ? std::move(values) : FieldSet{};
+  if (!used.empty() && value_count >= kMinGroupSampleCount) sets.push_back(values);
 }
 
 }  // namespace
@@ -62,7 +63,7 @@ void ValueUse::add_normal(const ObservedPacket& packet, double fraction) {
     normal_networks.insert(get_source_network(packet.input.get_source()));
 }
 
-FieldSet find_unused_ports(const ValueUses& uses) {
+std::vector<FieldSet> find_unused_ports(const ValueUses& uses) {
   const double total_weight = sum_traffic_weights(uses);
   if (total_weight == 0) return {};
   std::vector<uint16_t> services = list_used_values(uses, [](uint16_t port, const ValueUse& use) {
@@ -74,6 +75,8 @@ FieldSet find_unused_ports(const ValueUses& uses) {
   for (const ValueUse& use : uses | std::views::values) total_fraction += use.normal_fraction;
   FieldSet used;
   for (const uint16_t port : services) used.push_back({port, port});
+  std::vector<FieldSet> sets;
+  add_other_values(uses, used, sets);
   for (const FieldRange& range : kPortRanges) {
     double traffic_weight = 0;
     double normal_fraction = 0;
@@ -86,11 +89,11 @@ FieldSet find_unused_ports(const ValueUses& uses) {
     if (traffic_weight * total_fraction < kMinRangeRatio * normal_fraction * total_weight)
       used.push_back(range);
   }
-  if (used.empty()) return {};
-  return require_spread_traffic(uses, complement_ranges(normalize_ranges(std::move(used))));
+  if (used.size() > services.size()) add_other_values(uses, used, sets);
+  return sets;
 }
 
-FieldSet find_unused_protocols(const ValueUses& uses, bool is_ipv6) {
+std::vector<FieldSet> find_unused_protocols(const ValueUses& uses, bool is_ipv6) {
   // Any host may need these, whether or not its profile has them.
   std::vector<uint16_t> protocols = {is_ipv6 ? kProtocolIcmpv6 : kProtocolIcmp, kProtocolTcp,
                                      kProtocolUdp};
@@ -105,7 +108,9 @@ FieldSet find_unused_protocols(const ValueUses& uses, bool is_ipv6) {
   }
   FieldSet used;
   for (const uint16_t protocol : protocols) used.push_back({protocol, protocol});
-  return require_spread_traffic(uses, complement_ranges(normalize_ranges(std::move(used))));
+  std::vector<FieldSet> sets;
+  add_other_values(uses, used, sets);
+  return sets;
 }
 
 }  // namespace bifrost

@@ -21,9 +21,10 @@ struct ValueUse {
 };
 using ValueUses = std::map<uint16_t, ValueUse>;
 
-// Both omit the frequent values of the traffic, which are floods or services of their own. They
-// return no values if those leave too few samples.
-FieldSet find_unused_ports(const ValueUses& uses);
-FieldSet find_unused_protocols(const ValueUses& uses, bool is_ipv6);
+// Both omit the frequent values of the traffic, which are floods or services of their own, and any
+// set that leaves too few samples. The first set of ports lacks only the services, and the second
+// also the ranges of the clients' ports.
+std::vector<FieldSet> find_unused_ports(const ValueUses& uses);
+std::vector<FieldSet> find_unused_protocols(const ValueUses& uses, bool is_ipv6);
 
 }  // namespace bifrost

@@ -73,6 +73,17 @@ TEST_F(FlowLabelTest, RepeatsOfManyRepliesAreNoProofAlthoughNoFlowHasManySamples
   EXPECT_THAT(take_labels(), Each(FlowLabel::kAnswered));
 }
 
+TEST_F(FlowLabelTest, ConnectionsDataIsNoRepeatOfItsSynAck) {
+  PacketSpec spec{.tcp_flags = kTcpFlagSyn | kTcpFlagAck};
+  samples_.push_back({build_digest_input(spec)});
+  matches_.push_back({wire::FLOW_ROLE_REQUESTER});
+  spec.tcp_flags = kTcpFlagAck;
+  samples_.resize(100, {build_digest_input(spec)});
+  matches_.resize(100, {wire::FLOW_ROLE_CONNECTED, 500});
+  packet_counts_.resize(100, 10);
+  EXPECT_THAT(take_labels(), Each(FlowLabel::kProven));
+}
+
 TEST_F(FlowLabelTest, SocketBelowTheEphemeralPortsIsAServiceIfItAnswersEachPacket) {
   add_flows(1, 300, 1, {wire::FLOW_ROLE_UDP_CLIENT, 150}, 27015);
   EXPECT_THAT(take_labels(), Each(FlowLabel::kProven));

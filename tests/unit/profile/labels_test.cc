@@ -361,6 +361,23 @@ TEST_F(LabelsTest, SignatureWithLittleCoverageDoesNotExemptRandomPortsAtANat) {
   EXPECT_LT(count_matches(std::span(samples_).first(460)), 0.08 * 460);
 }
 
+TEST_F(LabelsTest, RandomPortsAtAResolverAreCoveredAtAllLengths) {
+  filter_.vector = wire::VECTOR_UDP;
+  const auto edit_query = [](PacketSpec& spec) { spec.destination_port = 53; };
+  add_packets(normal_.packets, wire::VECTOR_UDP, 7000, 700, edit_query);
+  add_packets(normal_.packets, wire::VECTOR_DNS_RESPONSE, 3000, 300, [&](PacketSpec& spec) {
+    spec.destination_port = 1024 + random_() % 64512;
+    if (random_() % 10 == 0) spec.payload_size = 400 + random_() % 800;
+  });
+  (*normal_.ceilings_pps)[wire::VECTOR_UDP] += 22'000;
+  add_packets(samples_, wire::VECTOR_UDP, 7000, 1750, edit_query);
+  add_flood(wire::VECTOR_UDP, 10'000, [&](PacketSpec& spec) {
+    spec.destination_port = random_();
+    spec.payload_size = 20 + random_() % 1380;
+  });
+  EXPECT_THAT(describe_groups(), ElementsAre("udp, source port not 53, destination port not 53"));
+}
+
 TEST_F(LabelsTest, LengthsBetweenTheNormalOnesAreASignature) {
   filter_.vector = wire::VECTOR_UDP;
   add_clients(wire::VECTOR_UDP, 400);
