@@ -41,7 +41,8 @@ const std::map<std::string, CongestionCase>& get_congestion_cases() {
 }
 
 void add_members(int network_count, Json& scenario) {
-  const auto add_link = [&](const std::string& id, const char* kind, std::vector<uint32_t> asns) {
+  const auto add_link = [&](const std::string& id, const char* kind,
+                            const std::vector<uint32_t>& asns) {
     Json link = {{"id", id}, {"kind", kind}};
     for (const uint32_t asn : asns) link["ends"].push_back({{"asn", asn}});
     scenario["links"].push_back(std::move(link));
