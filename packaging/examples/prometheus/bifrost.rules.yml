@@ -14,6 +14,16 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} entries are undecided and wait for an operator"}
+      - alert: BifrostLimitProposed
+        expr: max without (instance) (bifrost_proposed_limits) > 0
+        for: 15s
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} proposed rules wait for an operator"}
+      - alert: BifrostVictimOverloaded
+        expr: max without (instance) (bifrost_overloaded_victims) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} victims stay at their capacity"}
       - alert: BifrostLimitHarmful
         expr: max without (instance) (bifrost_harmful_limits) > 0
         for: 1m
