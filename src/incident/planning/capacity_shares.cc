@@ -84,4 +84,14 @@ FloodFigures bound_syn_class(FloodFigures figures, const VictimCapacity& capacit
   return figures;
 }
 
+FloodFigures reserve_other_classes(FloodFigures figures, const TrafficGroup& group) {
+  const double reserved_pps =
+      group.usual_client_pps +
+      kDefaultToleratedFraction * (figures.flood_pps - figures.signature_pps);
+  for (std::optional<double>* pps : {&figures.capacity_pps, &figures.answered_pps}) {
+    if (*pps) *pps = std::max(0.0, **pps - reserved_pps);
+  }
+  return figures;
+}
+
 }  // namespace bifrost

@@ -27,4 +27,8 @@ FloodFigures share_capacity(FloodFigures figures, const VictimCapacity& capacity
 // rate is high or not.
 FloodFigures bound_syn_class(FloodFigures figures, const VictimCapacity& capacity);
 
+// Such a rule passes its share and the verified clients besides that class, so they come off the
+// capacity in `figures`. `group` is the rule's.
+FloodFigures reserve_other_classes(FloodFigures figures, const TrafficGroup& group);
+
 }  // namespace bifrost

@@ -81,8 +81,11 @@ FloodFigures get_rule_figures(const PlanInput& input, const DirectedLink& link,
   if (rate == input.settings.vector_rates.end()) {
     const TrackedLease* lease = input.leases.find_enforced_lease(
         {link, layers.has_signature ? group.filter : group.plain_filter});
-    return share_capacity(figures, input.capacity, input.load, stream.found_groups, group,
-                          lease != nullptr && is_idle(*lease, input.now));
+    figures = share_capacity(figures, input.capacity, input.load, stream.found_groups, group,
+                             lease != nullptr && is_idle(*lease, input.now));
+    return layers.has_retransmitted_class && group.uses_handshakes
+               ? reserve_other_classes(figures, group)
+               : figures;
   }
   double delivered_pps = 0;
   for (size_t index = 0; index < std::min(stream.found.totals.size(), stream.found_groups.size());
