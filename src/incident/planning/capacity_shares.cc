@@ -7,6 +7,10 @@ namespace {
 // this part of its share. It keeps all of its share of a capacity, which its clients need at once.
 constexpr double kIdleShareFraction = 0.1;
 
+// An estimate's error overloads the victim, which drops the clients without a rule too. Headroom
+// drops the clients behind the rules instead, so it shrinks as their part grows.
+constexpr double kMaxHeadroomFraction = 0.1;
+
 // The traffic that the rules without a separable signature must reduce.
 struct InseparableLoad {
   TrafficRate total;
@@ -54,20 +58,25 @@ FloodFigures share_capacity(FloodFigures figures, const VictimCapacity& capacity
                                  figures.signature_pps - idle_peak_pps);
   unlimited += capacity.background;
 
+  const double limited_client_pps =
+      std::max(0.0, group.ceiling_pps.value_or(0) / 2 - unlimited_vector_pps);
+  const double used_fraction =
+      1 - kMaxHeadroomFraction * unlimited.pps / std::max(1.0, unlimited.pps + limited_client_pps);
   std::optional<double> available_pps;
   if (capacity.has_packet_rate(group)) {
-    available_pps = capacity.packet_rate->pps - unlimited_vector_pps;
+    available_pps = used_fraction * capacity.packet_rate->pps - unlimited_vector_pps;
   } else if (const auto service = capacity.services.find(vector);
              service != capacity.services.end()) {
     const double vector_pps = inseparable.vector_pps - unlimited_vector_pps - idle_peak_pps;
-    available_pps = (service->second.estimate_capacity_pps() - unlimited_vector_pps) * flood_pps /
-                    (vector_pps > 0 ? std::min(flood_pps, vector_pps) : flood_pps);
+    available_pps =
+        (used_fraction * service->second.estimate_capacity_pps() - unlimited_vector_pps) *
+        flood_pps / (vector_pps > 0 ? std::min(flood_pps, vector_pps) : flood_pps);
   }
   // No host serves as many SYNs as its link carries.
   if (capacity.line_rate && inseparable.total.line_bps > 0 &&
       (available_pps || vector != wire::VECTOR_TCP_SYN)) {
-    const double line_pps = (capacity.line_rate->bps - unlimited.line_bps) * inseparable.total.pps /
-                            inseparable.total.line_bps;
+    const double line_pps = (used_fraction * capacity.line_rate->bps - unlimited.line_bps) *
+                            inseparable.total.pps / inseparable.total.line_bps;
     available_pps = std::min(available_pps.value_or(INFINITY), line_pps);
   }
   if (!available_pps) return figures;

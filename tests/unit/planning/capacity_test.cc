@@ -3,7 +3,8 @@
 namespace bifrost {
 namespace {
 
-// A flood without a signature on kEdge, and 200 pps of clients on kOtherEdge.
+// A flood without a signature on kEdge, and 200 pps of clients on kOtherEdge. These are two thirds
+// of the earlier peak, so the headroom is 6.7%.
 class CapacityTest : public PlanningTest {
  protected:
   void add_plain_flood(const UdpPacket& packet = {}) {
@@ -17,19 +18,19 @@ class CapacityTest : public PlanningTest {
 TEST_F(CapacityTest, PlainRulePassesWhatTheOtherLinksLeave) {
   add_plain_flood();
   capacity_.packet_rate = PacketRate{3000};
-  EXPECT_NEAR(get_rate_pps({kEdge, kUdp}), 2800, 1);
+  EXPECT_NEAR(get_rate_pps({kEdge, kUdp}), 2600, 1);
 }
 
 TEST_F(CapacityTest, LinkCapacityIsDividedByTheFloodsPacketSize) {
   add_plain_flood({.payload_size = 934});
   capacity_ = {.packet_rate = PacketRate{50'000}, .line_rate = BitRate{8e6}};
-  EXPECT_NEAR(get_rate_pps({kEdge, kUdp}), 980, 25);
+  EXPECT_NEAR(get_rate_pps({kEdge, kUdp}), 913, 25);
 }
 
 TEST_F(CapacityTest, AnswersGiveTheCapacityWithoutASetting) {
   add_plain_flood();
   capacity_.services[wire::VECTOR_UDP] = {.served_pps = 3000, .is_saturated = true};
-  EXPECT_NEAR(get_rate_pps({kEdge, kUdp}), 2800, 1);
+  EXPECT_NEAR(get_rate_pps({kEdge, kUdp}), 2600, 1);
 }
 
 TEST_F(CapacityTest, SignatureThatMatchesManyClientsPassesTheCapacity) {
