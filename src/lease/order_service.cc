@@ -367,7 +367,11 @@ bool OrderService::needs_order_after_move(const Lease& lease) const {
   return enforcer.is_connected && !enforcers_->find_live_lease(lease.id, enforcer.name);
 }
 
+// A rule that precedes an upgrade, or another member's listing of its prefix, stays in force.
 wire::PolicyMode OrderService::select_mode(const Lease& lease) const {
+  if (const auto live = enforcers_->find_live_lease(lease.id); live && has_rule(live->state())) {
+    return policy_.get_requester_policy(lease.requester).mode;
+  }
   return select_policy_mode(policy_, *roster_.get(), local_asn_, lease.requester,
                             lease.match.filter.destination);
 }

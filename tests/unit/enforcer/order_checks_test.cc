@@ -325,6 +325,16 @@ TEST_F(OrderChecksTest, LimitOnAPrefixThatAnotherMemberAlsoListsNeedsApproval) {
   EXPECT_THAT(list_recent_warnings(), testing::Not(has_warning));
 }
 
+TEST_F(OrderChecksTest, RuleOnASharedPrefixOutlastsTheNeedForApproval) {
+  start_member();
+  ASSERT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_ACTIVE);
+  policy_.defaults.shared_prefix_mode = wire::POLICY_MODE_MANUAL;
+  get_service().set_policy(policy_);
+  loop_.run_for(20s);
+  EXPECT_EQ(place_order(make_renewal()).state(), wire::LEASE_STATE_ACTIVE);
+  EXPECT_EQ(place_order(make_order("198.18.0.2")).state(), wire::LEASE_STATE_AWAITING_APPROVAL);
+}
+
 TEST(SharedPrefixTest, OnlyTheMemberWithTheLongestPrefixNeedsNoApproval) {
   const auto roster = make_test_roster({make_test_member({1}, {"10.0.0.0/16", "10.0.1.128/25"}),
                                         make_test_member({2}, {"10.0.1.0/24", "10.2.0.0/16"}),
