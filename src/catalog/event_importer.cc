@@ -9,6 +9,9 @@ namespace bifrost {
 namespace {
 
 constexpr size_t kMaxEarlyEventCount = 4096;
+// An order time has the millisecond of its writer's clock, or follows the latest event by 1 us. A
+// version has microseconds, so only the end of that millisecond follows the version of that event.
+constexpr uint64_t kOrderTimeOffsetUs = 999;
 
 // A close ended the alerts that its writer knew, and those that were certainly older.
 uint64_t find_ended_alert_time_us(const wire::Event& event) {
@@ -38,7 +41,7 @@ void EventImporter::import_event(const wire::Event& event) {
     }
     return;
   }
-  const Version version{get_order_time_us(event), event.writer_id()};
+  const Version version{get_order_time_us(event) + kOrderTimeOffsetUs, event.writer_id()};
   delete_ended_silences(change, is_detector(event.actor()) ? Version{} : version);
   const IncidentRecord* record = catalog_.find_record(change.incident_id());
   if (change.has_opened()) {
@@ -53,9 +56,13 @@ void EventImporter::import_event(const wire::Event& event) {
   }
 }
 
-void EventImporter::import_opening(const wire::Event& event, Version version) {
-  const wire::IncidentEvent::Opened& opened = event.incident().opened();
-  if (opened.has_succession()) version.time_us = opened.succession().alert_time_us();
+void EventImporter::import_opening(wire::Event event, Version version) {
+  if (wire::IncidentEvent::Opened& opened = *event.mutable_incident()->mutable_opened();
+      opened.has_succession()) {
+    wire::IncidentEvent::Succession& succession = *opened.mutable_succession();
+    version.time_us = succession.alert_time_us() + kOrderTimeOffsetUs;
+    succession.set_close_time_us(succession.close_time_us() + kOrderTimeOffsetUs);
+  }
   merge_writes(event, version);
   const std::string& id = event.incident().incident_id();
   if (catalog_.find_record(id) == nullptr) return;
@@ -67,8 +74,8 @@ void EventImporter::import_close(wire::Event event, Version version,
                                  const IncidentRecord& primary) {
   wire::IncidentEvent::Closed& closed = *event.mutable_incident()->mutable_closed();
   if (closed.is_learned() && primary.closure) return;
-  uint64_t ended_time_us =
-      std::max(find_ended_alert_time_us(event), primary.alert->version.time_us);
+  uint64_t ended_time_us = std::max(find_ended_alert_time_us(event) + kOrderTimeOffsetUs,
+                                    primary.alert->version.time_us);
   for (const std::string& id : closed.merged_incident_ids()) {
     if (const IncidentRecord* record = catalog_.find_record(id))
       ended_time_us = std::max(ended_time_us, record->alert->version.time_us);

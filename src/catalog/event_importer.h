@@ -19,7 +19,7 @@ class EventImporter {
   void import_event(const wire::Event& event);
 
  private:
-  void import_opening(const wire::Event& event, Version version);
+  void import_opening(wire::Event event, Version version);
   void import_close(wire::Event event, Version version, const IncidentRecord& primary);
   void delete_ended_silences(const wire::IncidentEvent& change, Version version);
   void merge_writes(const wire::Event& event, Version version);

@@ -162,6 +162,19 @@ TEST_F(CatalogTest, ImportIsIdempotentAndWaitsForTheOpening) {
   EXPECT_EQ(catalog_.find_record("host")->closure->value.tolerated_rate, PacketRate{7});
 }
 
+// The earlier release's clock is behind, so its events follow the known one by 1 us each.
+TEST_F(CatalogTest, ChangesOfEarlierReleaseFollowTheVersionsThatItKnew) {
+  add_opening("host", "10.0.0.1").set_tolerated_pps(5);
+  const Version version{1'000'500};
+  ASSERT_TRUE(replica_.registers.write(
+      version, list_register_writes(catalog_, events_.front(), version), nullptr));
+  events_.clear();
+  add_event("host").set_tolerated_pps(7);
+  events_.back().set_order_time_us(1'000'001);
+  apply_events();
+  EXPECT_EQ(catalog_.get_tolerated_rates(*catalog_.find_record("host")).rate, PacketRate{7});
+}
+
 TEST_F(CatalogTest, MergedRecordStaysInItsIncidentAfterOverlappingAlert) {
   add_opening("host", "10.0.0.1");
   add_opening("subnet", "10.0.0.0/24", wire::VECTOR_ANY);
