@@ -2,7 +2,6 @@
 
 #include "common/fault_counter.h"
 #include "common/protocol_limits.h"
-#include "incident/leasing/status_cause.h"
 
 namespace bifrost {
 namespace {
@@ -84,9 +83,8 @@ bool IdentifierVerifier::is_closed_at_members(const IncidentRecord& record) {
       time = std::max(
           time, replica->get_report_time() + 1ms * status.expires_in_ms() - kDefaultLeaseLifetime);
     }
-    is_closed |=
-        (may_lack_close && decode_status_cause(status) == wire::CAUSE_INCIDENT_CLOSED) ||
-        (may_lack_duplicate && decode_status_cause(status) == wire::CAUSE_DUPLICATE_CLOSED);
+    is_closed |= (may_lack_close && status.cause() == wire::CAUSE_INCIDENT_CLOSED) ||
+                 (may_lack_duplicate && status.cause() == wire::CAUSE_DUPLICATE_CLOSED);
   }
   return is_closed && !has_lease;
 }

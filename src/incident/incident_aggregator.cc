@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "incident/leasing/status_cause.h"
 #include "packet/filter_inclusion.h"
 
 namespace bifrost {
@@ -239,7 +238,7 @@ std::vector<wire::IncidentEvent> IncidentAggregator::find_retirements() const {
     // Only these refusals may spare a longer prefix.
     const auto is_refusal = [](const wire::IncidentFindings::Lease& lease) {
       return lease.status().is_partly_revoked() ||
-             decode_status_cause(lease.status()) == wire::CAUSE_DESTINATION_REFUSED;
+             lease.status().cause() == wire::CAUSE_DESTINATION_REFUSED;
     };
     // The smaller aggregates take over, unless they are refused in turn.
     const auto refusal = target->filter.destination == prefix

@@ -42,11 +42,6 @@ bool ReplicaSet::has_responsive_replica() const {
                              [&](const std::string& name) { return is_responsive(name); });
 }
 
-bool ReplicaSet::has_unresponsive_replica() const {
-  return std::ranges::any_of(get_other_names(),
-                             [&](const std::string& name) { return !is_responsive(name); });
-}
-
 bool ReplicaSet::has_missed_ping(const std::string& name, Duration margin) const {
   auto status = transport_.get_peer_status(get_node(name));
   if (!status) return true;

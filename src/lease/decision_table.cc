@@ -351,7 +351,10 @@ std::optional<wire::LeaseStatus> get_final_status(const Lease& lease, LeaseVerdi
     return to_wire(lease, wire::LEASE_STATE_REVOKED, "revoked by the member's operator");
   }
   if (verdict == LeaseVerdict::kIncidentClosed) {
-    return to_wire(lease, wire::LEASE_STATE_WITHDRAWN, "the incident is closed");
+    wire::LeaseStatus status =
+        to_wire(lease, wire::LEASE_STATE_WITHDRAWN, "the incident is closed");
+    status.set_cause(wire::CAUSE_INCIDENT_CLOSED);
+    return status;
   }
   return std::nullopt;
 }

@@ -639,14 +639,6 @@ std::set<EventId> OrderService::list_redundant_records() const {
   return ids;
 }
 
-bool OrderService::is_closed(const std::string& incident_id) const {
-  return enforcers_->get_decisions().is_closed(local_asn_, incident_id);
-}
-
-bool OrderService::has_close_after(const TimedFilter& alert) const {
-  return enforcers_->get_decisions().has_close_after(local_asn_, alert);
-}
-
 size_t OrderService::get_replica_count() const {
   const auto roster = roster_.get();
   const Member* member = roster->find_member(local_asn_);

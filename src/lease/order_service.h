@@ -55,11 +55,6 @@ class OrderService {
   std::vector<EnforcerView> list_enforcers() const;
   // Returns a default view, which has no rule features, if the link has no enforcer.
   EnforcerView get_link_enforcer(const LinkId& link) const;
-  // True if this replica or one of its enforcers has received the close of an own incident.
-  bool is_closed(const std::string& incident_id) const;
-
-  // True if an operator has closed an own incident that covers `alert`, after `alert.time`.
-  bool has_close_after(const TimedFilter& alert) const;
 
   DecisionService& get_decisions() { return *decisions_; }
   // Returns the events that repeat another replica's record of a decision or a grant.

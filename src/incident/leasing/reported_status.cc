@@ -17,6 +17,17 @@ std::string truncate_detail(const std::string& detail) {
   return detail.substr(0, size);
 }
 
+// A member of protocol revision 1 states the cause only in `detail`, with these fixed texts.
+wire::StatusCause decode_status_cause(const wire::LeaseStatus& status) {
+  if (status.cause() != wire::CAUSE_UNSPECIFIED) return status.cause();
+  if (status.refusal() == wire::REFUSAL_POLICY && status.detail().starts_with("destination "))
+    return wire::CAUSE_DESTINATION_REFUSED;
+  if (status.detail() == "the incident is closed") return wire::CAUSE_INCIDENT_CLOSED;
+  if (status.detail() == "a duplicate of the incident was closed after its latest alert")
+    return wire::CAUSE_DUPLICATE_CLOSED;
+  return wire::CAUSE_UNSPECIFIED;
+}
+
 }  // namespace
 
 // Copies field by field, because a copy of the whole would keep the unknown fields.
@@ -28,6 +39,7 @@ wire::LeaseStatus bound_lease_status(const wire::LeaseStatus& status, const Traf
   result.set_state(status.state());
   result.set_expires_in_ms(status.expires_in_ms());
   result.set_refusal(status.refusal());
+  result.set_cause(decode_status_cause(status));
   result.set_detail(truncate_detail(status.detail()));
   result.set_match_count(status.match_count());
   result.set_required_match_count(status.required_match_count());
