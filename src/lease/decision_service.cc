@@ -16,11 +16,13 @@
 namespace bifrost {
 namespace {
 
-auto make_unknown_lease_error(const std::string& lease_id, const Result<>& refresh) {
-  if (refresh)
+auto make_unknown_lease_error(const std::string& lease_id, const Result<>& refresh,
+                              HistoryState history) {
+  if (refresh && history == HistoryState::kCurrent)
     return make_error(ErrorCode::kNotFound, "there is no lease {}", quote_text(lease_id));
   return make_error(ErrorCode::kUnavailable, "this manager knows no lease {}, but {}",
-                    quote_text(lease_id), refresh.error().message);
+                    quote_text(lease_id),
+                    refresh ? "another replica may have it" : refresh.error().message);
 }
 
 }  // namespace
@@ -73,6 +75,10 @@ std::optional<wire::LeaseStatus> DecisionService::find_lease(const std::string& 
       [&](const Lease& lease, wire::LeaseState /*state*/) { return lease.id == lease_id; });
   const wire::LeaseStatus* recorded = audit_.find_status(lease_id);
   if (recorded != nullptr) leases.push_back(*recorded);
+  if (leases.empty()) {
+    leases = list_unaudited_leases();
+    std::erase_if(leases, [&](const auto& status) { return status.lease_id() != lease_id; });
+  }
   if (leases.empty()) return std::nullopt;
   Result<Lease> lease = from_wire(leases.front());
   if (!lease) return std::nullopt;
@@ -85,6 +91,23 @@ std::optional<wire::LeaseStatus> DecisionService::find_lease(const std::string& 
   return leases.front();
 }
 
+// Returns the revoked leases, lifted ones included, whose decisions have arrived through an
+// enforcer while their audit records are at an unreachable replica.
+std::vector<wire::LeaseStatus> DecisionService::list_unaudited_leases() const {
+  std::vector<wire::LeaseStatus> leases;
+  if (event_log_.get_state() == HistoryState::kCurrent) return leases;
+  for (const wire::Decision& decision : enforcers_.get_decisions().list_decisions(loop_.now())) {
+    const bool is_revoked = decision.action() == wire::LEASE_ACTION_REVOKED ||
+                            decision.action() == wire::LEASE_ACTION_REVOKED_ALL ||
+                            decision.lease().state() == wire::LEASE_STATE_REVOKED;
+    if (is_revoked && audit_.find_status(decision.lease().lease_id()) == nullptr) {
+      leases.push_back(decision.lease());
+    }
+  }
+  set_final_state(leases, LeaseVerdict::kRevoked);
+  return leases;
+}
+
 // A lease that an enforcer's restart has lost, or whose revocation is lifted, returns with its
 // requester's next order.
 std::vector<wire::LeaseStatus> DecisionService::list_revocable_leases() const {
@@ -93,7 +116,9 @@ std::vector<wire::LeaseStatus> DecisionService::list_revocable_leases() const {
   std::ranges::move(audit_.list_live_leases(), std::back_inserter(leases));
   std::ranges::move(audit_.list_recently_ended_leases(wire::LEASE_STATE_EXPIRED),
                     std::back_inserter(leases));
-  for (wire::LeaseStatus& status : audit_.list_ended_leases(SIZE_MAX)) {
+  std::vector<wire::LeaseStatus> ended_leases = audit_.list_ended_leases(SIZE_MAX);
+  std::ranges::move(list_unaudited_leases(), std::back_inserter(ended_leases));
+  for (wire::LeaseStatus& status : ended_leases) {
     if (status.state() != wire::LEASE_STATE_REVOKED &&
         status.state() != wire::LEASE_STATE_REFUSED) {
       continue;
@@ -115,7 +140,8 @@ void DecisionService::approve_lease(const std::string& lease_id, const ApprovalC
                                     std::optional<Version> version) {
   enforcers_.refresh_leases([=, this](const Result<>& refresh) {
     const auto status = find_lease(lease_id, refresh.has_value());
-    if (!status) return on_done(make_unknown_lease_error(lease_id, refresh));
+    if (!status)
+      return on_done(make_unknown_lease_error(lease_id, refresh, event_log_.get_state()));
     const Lease lease = *from_wire(*status);
     if (const Result<> result = check_approval(lease, status->state(), condition); !result) {
       return on_done(tl::make_unexpected(result.error()));
@@ -194,7 +220,8 @@ void DecisionService::revoke_lease(const std::string& lease_id, const std::strin
   enforcers_.refresh_leases([=, this](const Result<>& refresh) {
     const std::vector<wire::LeaseStatus> leases = list_revocable_leases();
     const auto status = std::ranges::find(leases, lease_id, &wire::LeaseStatus::lease_id);
-    if (status == leases.end()) return on_done(make_unknown_lease_error(lease_id, refresh));
+    if (status == leases.end())
+      return on_done(make_unknown_lease_error(lease_id, refresh, event_log_.get_state()));
     record_revocation(*status, actor, on_done, version);
   });
 }
@@ -302,17 +329,18 @@ void DecisionService::record_decision(Command command, const Callback& on_done) 
   for (const wire::LeaseStatus& status : leases) {
     holders.insert(enforcers_.find_enforcer(status.lease_id(), status.limit().link()));
   }
-  store_decision(command, std::move(event), [=, this](WriteOutcome write, Result<int> copies) {
-    enforcers_.confirm_storage(holders, [=, this](bool is_stored) {
-      inspect_leases(leases, [=, this](DecisionOutcome outcome) {
-        outcome.copy_count = copies.value_or(0);
-        outcome.is_stored_by_enforcer = is_stored && !holders.empty();
-        outcome.storage_error = find_storage_error(outcome, write, copies);
-        describe_revocations(outcome.leases);
-        on_done(std::move(outcome));
-      });
-    });
-  });
+  store_decision(command, std::move(event),
+                 [=, this](WriteOutcome write, const Result<int>& copies) {
+                   enforcers_.confirm_storage(holders, [=, this](bool is_stored) {
+                     inspect_leases(leases, [=, this](DecisionOutcome outcome) {
+                       outcome.copy_count = copies.value_or(0);
+                       outcome.is_stored_by_enforcer = is_stored && !holders.empty();
+                       outcome.storage_error = find_storage_error(outcome, write, copies);
+                       describe_revocations(outcome.leases);
+                       on_done(std::move(outcome));
+                     });
+                   });
+                 });
 }
 
 // The registers apply the decision during the call. Its audit record is written in parallel, and

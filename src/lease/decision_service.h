@@ -85,6 +85,7 @@ class DecisionService {
   };
 
   std::optional<wire::LeaseStatus> find_lease(const std::string& lease_id, bool is_refreshed) const;
+  std::vector<wire::LeaseStatus> list_unaudited_leases() const;
   std::vector<wire::LeaseStatus> list_revocable_leases() const;
   Result<> check_approval(const Lease& lease, wire::LeaseState state,
                           const ApprovalCondition& condition) const;

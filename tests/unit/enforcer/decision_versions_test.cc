@@ -170,6 +170,52 @@ TEST_F(DecisionStorageTest, RegistersOfEvictedDecisionsAreDeleted) {
             kMaxOperatorDecisionCount);
 }
 
+// The manager has lost its audit records, and the other one is down. The lease has no rule.
+class UnauditedLeaseTest : public DecisionStorageTest {
+ protected:
+  void SetUp() override {
+    start_member();
+    lease_ = place_order(make_order());
+    ASSERT_TRUE(revoke_lease(lease_));
+  }
+
+  void erase_manager_disk() {
+    restarted_log_.state = HistoryState::kPossiblyStale;
+    restart_manager(0, restarted_log_, {});
+    reconnect_manager(0);
+    ASSERT_THAT(fetch_leases().first, testing::IsEmpty());
+  }
+
+  wire::LeaseStatus lease_;
+};
+
+TEST_F(UnauditedLeaseTest, RevocationCanBeLifted) {
+  erase_manager_disk();
+  ASSERT_TRUE(approve_lease(lease_, wire::LEASE_STATE_REVOKED));
+  EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_ACTIVE);
+}
+
+TEST_F(UnauditedLeaseTest, ApprovedLeaseCanBeRevoked) {
+  ASSERT_TRUE(approve_lease(lease_));
+  erase_manager_disk();
+  ASSERT_TRUE(revoke_lease(lease_));
+  EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_REVOKED);
+}
+
+TEST_F(UnauditedLeaseTest, RevocationOfAllCoversApprovedLease) {
+  ASSERT_TRUE(approve_lease(lease_));
+  erase_manager_disk();
+  ASSERT_TRUE(revoke_all_leases());
+  EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_REVOKED);
+}
+
+TEST_F(UnauditedLeaseTest, UnknownLeaseIsDeniedOnlyWithACurrentHistory) {
+  erase_manager_disk();
+  EXPECT_EQ(revoke_lease({}).error().code, ErrorCode::kUnavailable);
+  restarted_log_.state = HistoryState::kCurrent;
+  EXPECT_EQ(revoke_lease({}).error().code, ErrorCode::kNotFound);
+}
+
 // Every disk of the member is restored, so only the requester knows of the revocation.
 TEST_F(DecisionStorageTest, ApprovalInABackupDoesNotUndoAReportedRevocation) {
   policy_.defaults.mode = wire::POLICY_MODE_MANUAL;
@@ -202,14 +248,15 @@ TEST_F(DecisionStorageTest, SavedRulesetRevivesNoLeaseThatEndedBeforeARestart) {
   const Rule saved_rule = get_only_rule();
   place_order(make_withdrawal(lease));
   loop_.run_for(2s);
-  kill_enforcer();
-  start_enforcer();
-  send_order(make_close());
-  kill_enforcer();
-  restart_manager(0, restarted_log_, replicas_[0].log.events);
-  router_.get_rules()[saved_rule.match] = saved_rule;
-  start_enforcer({0});
-  EXPECT_EQ(count_rules(), 0);
+  for (const bool is_closed : {false, true}) {
+    if (is_closed) send_order(make_close());
+    kill_enforcer();
+    router_.get_rules()[saved_rule.match] = saved_rule;
+    // No manager tells the enforcer of the close.
+    start_enforcer({});
+    EXPECT_EQ(count_rules(), 0);
+    reconnect_manager(0);
+  }
 }
 
 TEST_F(DecisionStorageTest, LeaseThatReturnedAfterItsEndSurvivesARestart) {
