@@ -70,10 +70,8 @@ confirmation does not help, because two of three disks are old. The revocation r
 A requester's report of a revocation that every node lacked made the lease manual, but an approval in the restored backup
 satisfied that. The approval must now be later than the reported revocation.
 
-A saved nftables rule has a relative timeout, so a router that loaded one 127 s after a lift revived its lease. Storing the closes of incidents
-that had a lease missed lifts, and closes after a restart. An enforcer now stores the last 4,096 lease ends, 1 s after each, and adopts no rule of those leases at a start. Storing the live leases
-instead would remove a rule after any crash between its grant and the write. The reverse error needs a lease that ended, returned,
-and lost that write; its rule then returns with the next order.
+A router that loaded a saved ruleset 127 s after a lift revived its lease. Storing the closes of incidents that had a lease missed
+lifts, and closes after a restart. [Absolute expiries and stored lease ends](nftables.md#saved-rulesets) cover both.
 
 ## Delayed revocations
 

@@ -8,9 +8,6 @@ namespace bifrost {
 namespace {
 
 constexpr Duration kWriteRetryInterval = 1s;
-// Leases can end at a high rate, and each write replaces the whole file.
-constexpr Duration kLeaseEndWriteDelay = 1s;
-constexpr size_t kMaxStoredLeaseEndCount = 4096;
 
 }  // namespace
 
@@ -24,10 +21,6 @@ void DecisionKeeper::attach_storage(const std::optional<wire::StoredDecisions>& 
   const int64_t age_ms = now_ms - std::clamp(stored->unix_ms(), now_ms - UINT32_MAX, now_ms);
   auto decisions = stored->decisions();
   for (wire::Decision& decision : decisions) {
-    // A copy of the file may predate the lease's next grant.
-    if (decision.action() == wire::LEASE_ACTION_ENDED && has_complete_file_) {
-      table_.exclude_from_restoration(ended_lease_ids_.emplace_back(decision.lease().lease_id()));
-    }
     decision.set_hold_ms(std::max<int64_t>(0, decision.hold_ms() - age_ms));
     if (decision.has_age_ms()) decision.set_age_ms(decision.age_ms() + age_ms);
   }
@@ -104,23 +97,10 @@ LeaseGrant DecisionKeeper::restrict_grant(LeaseGrant grant) const {
   return grant;
 }
 
-void DecisionKeeper::record_lease(const std::string& lease_id) {
-  const bool had_ended = std::erase(ended_lease_ids_, lease_id) > 0;
-  if (std::exchange(has_granted_lease_, true) && !had_ended) return;
+void DecisionKeeper::record_lease() {
+  if (std::exchange(has_granted_lease_, true)) return;
   is_dirty_ = true;
   start_write();
-}
-
-void DecisionKeeper::record_lease_end(const std::string& lease_id) {
-  std::erase(ended_lease_ids_, lease_id);
-  ended_lease_ids_.push_back(lease_id);
-  if (ended_lease_ids_.size() > kMaxStoredLeaseEndCount) ended_lease_ids_.pop_front();
-  if (std::exchange(is_lease_end_write_scheduled_, true)) return;
-  lease_end_timer_ = loop_.schedule(kLeaseEndWriteDelay, [this] {
-    is_lease_end_write_scheduled_ = false;
-    is_dirty_ = true;
-    start_write();
-  });
 }
 
 void DecisionKeeper::confirm_storage(StoreCallback on_done) {
@@ -138,11 +118,6 @@ void DecisionKeeper::start_write() {
   for (wire::Decision& decision : table_.get_decisions().list_decisions(loop_.now())) {
     decision.clear_operator_close();
     *stored.add_decisions() = std::move(decision);
-  }
-  for (const std::string& lease_id : ended_lease_ids_) {
-    wire::Decision& end = *stored.add_decisions();
-    end.set_action(wire::LEASE_ACTION_ENDED);
-    end.mutable_lease()->set_lease_id(lease_id);
   }
   stored.set_unix_ms(to_unix_ms(loop_.wall_now()));
   stored.set_is_incomplete(!has_complete_file_);

@@ -7,7 +7,6 @@
 // revocation that is missing, its decisions are complete only with every manager's.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <set>
 #include <vector>
@@ -47,9 +46,7 @@ class DecisionKeeper {
   // `revocation_id` is that of an order of `requester`; see wire::Order.
   void check_reported_revocation(Asn requester, uint64_t revocation_id);
   // Until the first lease there is nothing to revoke, so a manager's empty disk proves no loss.
-  void record_lease(const std::string& lease_id);
-  // The latest ends are stored, so that a restart adopts no rule of a saved ruleset for them.
-  void record_lease_end(const std::string& lease_id);
+  void record_lease();
   // No manager can supply a revocation that a restore of all nodes has lost. If the requester of
   // `grant` reports such a one, the result needs an approval that is later than it.
   LeaseGrant restrict_grant(LeaseGrant grant) const;
@@ -68,9 +65,6 @@ class DecisionKeeper {
   StoreFunction store_;
   std::set<std::string> reported_managers_;
   std::set<Asn> requesters_with_missing_revocation_;
-  std::deque<std::string> ended_lease_ids_;  // Oldest first.
-  Timer lease_end_timer_;
-  bool is_lease_end_write_scheduled_ = false;
   bool has_all_histories_ = false;
   bool is_complete_ = false;
   bool has_complete_file_ = false;

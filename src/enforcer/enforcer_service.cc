@@ -196,7 +196,7 @@ EnforcerService::CommandOutcome EnforcerService::grant_lease(const wire::LeaseCo
   if (auto final_status = table_.grant_lease(keeper_.restrict_grant(std::move(validated)), now)) {
     return {std::move(*final_status)};
   }
-  keeper_.record_lease(lease->id);
+  keeper_.record_lease();
   if (is_new) spdlog::info("granted {}", *lease);
   return {to_wire(*lease, wire::LEASE_STATE_EXPIRED), table_.get_rule_match(*lease),
           is_new && synchronizer_.has_restored_leases()};
@@ -262,9 +262,6 @@ void EnforcerService::process_changes() {
     const wire::LeaseStatus& status = change.status;
     if (!is_live(status.state())) {
       spdlog::info("lease {} has ended: {}", status.lease_id(), status.detail());
-      if (status.state() != wire::LEASE_STATE_REVOKED &&
-          table_.find_lease(status.lease_id()) == nullptr)
-        keeper_.record_lease_end(status.lease_id());
     }
     if (!has_rule(status.state())) {
       synchronizer_.record_lease_without_rule(status.lease_id(), change.rule_match);

@@ -512,7 +512,7 @@ void LeaseTable::restore_leases(const Rule& rule, TimePoint now) {
     const Lease& lease = annotated->lease;
     const TimePoint expiry = rule.expiry + annotated->expiry_offset;
     if (expiry <= now || expiry > now + kMaxRuleLifetime || entries_.contains(lease.id) ||
-        ended_lease_ids_.contains(lease.id) || tombstones_.contains({lease.requester, lease.id})) {
+        tombstones_.contains({lease.requester, lease.id})) {
       continue;
     }
     Entry entry{.lease = lease, .expiry = expiry};

@@ -77,10 +77,6 @@ class LeaseTable {
   void shorten_leases(Duration duration);
   // After a restart: adds the leases in the annotations of a rule that is in force.
   void restore_leases(const Rule& rule, TimePoint now);
-  // Excludes a lease from restore_leases(). Its rule can only come from a saved ruleset.
-  void exclude_from_restoration(std::string lease_id) {
-    ended_lease_ids_.insert(std::move(lease_id));
-  }
   // Has no effect once an order has renewed the restored lease.
   void complete_restored_lease(const wire::LeaseCommand::Restoration& restoration, TimePoint now);
 
@@ -160,7 +156,6 @@ class LeaseTable {
 
   LeaseTableOptions options_;
   DecisionTable decisions_;
-  std::set<std::string> ended_lease_ids_;  // Before this process started.
   std::map<std::string, Entry> entries_;
   std::map<RuleMatch, std::set<std::string>> rule_leases_;
   size_t rule_count_ = 0;

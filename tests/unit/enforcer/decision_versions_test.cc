@@ -242,32 +242,5 @@ TEST_F(DecisionStorageTest, ApprovalInABackupDoesNotUndoAReportedRevocation) {
   EXPECT_EQ(send_reporting_order(), wire::LEASE_STATE_ACTIVE);
 }
 
-TEST_F(DecisionStorageTest, SavedRulesetRevivesNoLeaseThatEndedBeforeARestart) {
-  start_member();
-  const wire::LeaseStatus lease = place_order(make_order());
-  const Rule saved_rule = get_only_rule();
-  place_order(make_withdrawal(lease));
-  loop_.run_for(2s);
-  for (const bool is_closed : {false, true}) {
-    if (is_closed) send_order(make_close());
-    kill_enforcer();
-    router_.get_rules()[saved_rule.match] = saved_rule;
-    // No manager tells the enforcer of the close.
-    start_enforcer({});
-    EXPECT_EQ(count_rules(), 0);
-    reconnect_manager(0);
-  }
-}
-
-TEST_F(DecisionStorageTest, LeaseThatReturnedAfterItsEndSurvivesARestart) {
-  start_member();
-  place_order(make_withdrawal(place_order(make_order())));
-  loop_.run_for(2s);
-  place_order(make_order());
-  kill_enforcer();
-  start_enforcer();
-  EXPECT_EQ(count_rules(), 1);
-}
-
 }  // namespace
 }  // namespace bifrost
