@@ -336,16 +336,17 @@ def test_sflow_samples_name_the_ingress_of_a_victim_without_probes(start_lab):
         find_link_end(scenario, VICTIM_ASN, link)["probe"] = False
     alliance = Alliance(start_lab(scenario))
     manager = alliance.manager
+    host, tls_port = manager.listen.rsplit(":", 1)
+    port = int(tls_port) + 1
     with open(manager.config_file, "a") as config_file:
-        config_file.write(f'\n[sflow]\nlisten = "{manager.listen}"\nagents = ["127.0.0.1"]\n')
+        config_file.write(f'\n[sflow]\nlisten = "{host}:{port}"\nagents = ["127.0.0.1"]\n')
     manager.restart()
     manager.wait_until_ready()
-    host, port = manager.listen.rsplit(":", 1)
 
     def send_datagram(datagram, source="127.0.0.1"):
         with socket.socket(type=socket.SOCK_DGRAM) as agent:
             agent.bind((source, 0))
-            agent.sendto(datagram, (host, int(port)))
+            agent.sendto(datagram, (host, port))
 
     send_datagram(build_sflow_datagram([build_syn_frame(0)])[:-9])
     send_datagram(build_sflow_datagram([build_syn_frame(0)]), "127.0.0.2")
