@@ -94,7 +94,7 @@ Result<std::optional<PacketRate>> parse_tolerated_rate_request(std::string_view 
   BIFROST_ASSIGN(const Json object, parse_json_object(body));
   BIFROST_TRY(reject_unknown_fields(object, {"tolerated_pps"}));
   if (get_field(object, "tolerated_pps") == "automatic") return std::nullopt;
-  const auto rate = read_rate_field(object, "tolerated_pps");
+  auto rate = read_rate_field(object, "tolerated_pps");
   if (!rate) return make_input_error("{}, or \"automatic\"", rate.error().message);
   if (!*rate) return make_input_error("tolerated_pps is required");
   return rate;
