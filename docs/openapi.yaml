@@ -564,6 +564,21 @@ components:
         undecided: {$ref: "#/components/schemas/Entries"}
         limits: {$ref: "#/components/schemas/Leases"}
         overrides: {type: array, items: {$ref: "#/components/schemas/Override"}}
+        mode: {enum: [automatic, manual, observe]}
+        verdict_policy: {enum: [strict, gated]}
+        proposals: {$ref: "#/components/schemas/Proposals"}
+        capacity_fraction:
+          type: [number, "null"]
+          description: The victim's traffic divided by its capacity, if that is known.
+        overload:
+          type: [object, "null"]
+          description: From a capacity_fraction of 0.95.
+          required: [cause, explanation]
+          properties:
+            cause:
+              enum: [untraced, unenforced_limit, operator_choice, inseparable_flood,
+                     no_flood_verdict]
+            explanation: {type: string}
         capacity_pps: {type: [number, "null"]}
         capacity_bps: {type: [number, "null"]}
         never_limit_sources: {type: array, items: {type: string}}
@@ -620,15 +635,45 @@ components:
           reason:
             enum: [handshakes_incomplete, signature_matched, above_ceiling, limit_exceeded,
                    handshakes_complete, within_ceiling, outside_signature, negligible_share,
-                   too_few_labels, no_ceiling, unspecified]
+                   too_few_labels, no_ceiling, within_budget, unspecified]
             description: '"unspecified" in incidents that were closed before release 0.4.0.'
           explanation: {type: string, description: The reason in words.}
+          limit_state:
+            enum: [no_flood, limited, passed, lifted, unlimited, null]
+            description: Null in a closed incident.
+          judged_pps: {type: [number, "null"], description: The rate on which the verdict rests.}
           ceiling_pps: {type: [number, "null"]}
           suspect_count: {type: integer, description: Of the matched samples.}
           normal_count: {type: integer}
           baseline_pps: {type: "null", deprecated: true}
           boundary_asn: {type: integer, description: The member behind a boundary.}
           contact: {type: string, description: Of boundary_asn.}
+
+    Proposals:
+      type: array
+      description: Rules that an override with the mode "ordered" for their link would order.
+      items:
+        type: object
+        required: [asn, link, direction, destination, vector, match, rate_pps, reason, command]
+        properties:
+          asn: {type: integer}
+          link: {type: string}
+          direction: {$ref: "#/components/schemas/Direction"}
+          destination: {type: string}
+          vector: {$ref: "#/components/schemas/Vector"}
+          source_port: {$ref: "#/components/schemas/Uint16"}
+          destination_port: {$ref: "#/components/schemas/Uint16"}
+          upper_layer_length: {$ref: "#/components/schemas/Uint16"}
+          pattern: {$ref: "#/components/schemas/Pattern"}
+          match: {type: string}
+          placement: {enum: [ingress, reentry, fallback]}
+          rate_pps: {type: number}
+          classes: {type: object, description: As in a lease.}
+          matched_pps: {type: number}
+          legitimate_loss_fraction: {type: number}
+          reason: {enum: [within_budget, harmful, manual_mode, observe_mode]}
+          explanation: {type: string}
+          command: {type: [string, "null"], description: Null in observe mode.}
 
     Leases:
       type: array

@@ -13,6 +13,7 @@ Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attem
 - [rule-estimates](rule-estimates.md): Why rules were too loose or too wide, and small copies of the clients.
 - [signatures](signatures.md): Finding header values that only the flood has.
 - [flow-labels](flow-labels.md): Proving samples by what the victim sends.
+- [verdict-gate](verdict-gate.md): The budget, the victim's capacity, and rules that await an order.
 - [handshakes](handshakes.md): Joining SYNs with their ACKs under a flood.
 - [ceilings](ceilings.md): The rate that normal traffic stays under.
 - [client-harm](client-harm.md): Limits that harmed clients, on every back end.

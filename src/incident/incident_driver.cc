@@ -398,8 +398,7 @@ void IncidentDriver::update_profile(VictimProfile profile, bool is_complete) {
   lease_controller_.set_verified_sources(normal.verified_sources);
   profile.update_saturation(profile_.saturation_pps);
   profile_ = std::move(profile);
-  capacity_.background = measure_background(profile_.normal, settings_.filter);
-  capacity_.peak_syn_answer_pps = profile_.peak_answered_pps;
+  capacity_.apply_profile(profile_, settings_.filter);
 }
 
 // A new entry, a pulse or a changed signature shows first as a rise at the victim.

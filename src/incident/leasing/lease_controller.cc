@@ -36,6 +36,8 @@ constexpr double kMinClassReductionFactor = 3;
 // A high rate is a victim's capacity, and each percent that it lacks drops as many clients' SYNs.
 constexpr double kMinHighRateRaiseFactor = 1.02;
 constexpr double kMinHighRateRaisePps = 100;
+// Likewise, each percent that it has too much overloads the victim.
+constexpr double kMinHighRateReductionFactor = 1.03;
 constexpr Duration kMinRateChangeInterval = 2s;
 // Clocks drift by up to 1,000 ppm during the age of an alert, and again during that of a close.
 constexpr int kAlertAgeDriftDivisor = 500;
@@ -55,6 +57,7 @@ bool needs_update(const TrackedLease& lease, const wire::Limit& limit) {
   };
   const wire::Limit& old = lease.requested;
   return has_changed(old.rate_pps(), limit.rate_pps(), kMinRateChangeFactor) ||
+         old.rate_pps() > kMinHighRateReductionFactor * limit.rate_pps() + kMinHighRateRaisePps ||
          has_changed(old.classes().verified_pps(), limit.classes().verified_pps(),
                      kMinClassReductionFactor) ||
          has_changed(old.classes().retransmitted_pps(), limit.classes().retransmitted_pps(),

@@ -50,13 +50,21 @@ std::optional<double> VictimCapacity::get_packet_fraction(const TrafficGroup& gr
   return pps / service->second.served_pps;
 }
 
-TrafficRate measure_background(const NormalTraffic& normal, const TrafficFilter& filter) {
-  TrafficRate rate;
-  for (const ObservedPacket& packet : normal.packets) {
-    if (!packet.fits(filter))
-      rate += TrafficRate::from_packets(packet.weight_pps, packet.input.get_packet_size());
+void VictimCapacity::apply_profile(const VictimProfile& profile, const TrafficFilter& filter) {
+  peak_syn_answer_pps = profile.peak_answered_pps;
+  background = {};
+  normal_rates.clear();
+  for (const ObservedPacket& packet : profile.normal.packets) {
+    const auto rate = TrafficRate::from_packets(packet.weight_pps, packet.input.get_packet_size());
+    if (!packet.fits(filter)) {
+      background += rate;
+      continue;
+    }
+    for (int vector = 0; vector < wire::Vector_ARRAYSIZE; ++vector) {
+      if (matches_vector(packet.input, static_cast<Vector>(vector)))
+        normal_rates[static_cast<Vector>(vector)] += rate;
+    }
   }
-  return rate;
 }
 
 std::vector<TrafficRate> measure_group_rates(std::span<const TrafficGroup> groups,
@@ -86,9 +94,9 @@ std::optional<double> get_budget_fraction(const VictimCapacity& capacity,
   const TrafficGroup& group = groups[index];
   const Vector vector = group.plain_filter.vector;
   const auto is_any = [](const TrafficGroup&) { return true; };
-  const double vector_pps = sum_group_rates(groups, rates, [&](const TrafficGroup& each) {
-                              return each.plain_filter == group.plain_filter;
-                            }).pps;
+  const TrafficRate vector_rate = sum_group_rates(groups, rates, [&](const TrafficGroup& each) {
+    return each.plain_filter == group.plain_filter;
+  });
   const std::optional<double> line_fraction =
       capacity.get_line_fraction(sum_group_rates(groups, rates, is_any));
   std::optional<double> packet_fraction;
@@ -97,14 +105,20 @@ std::optional<double> get_budget_fraction(const VictimCapacity& capacity,
         capacity.get_packet_fraction(group, sum_packet_load(groups, rates, group, is_any));
   } else if (const auto service = capacity.services.find(vector);
              service != capacity.services.end()) {
-    packet_fraction = vector_pps / service->second.estimate_capacity_pps();
+    packet_fraction = vector_rate.pps / service->second.estimate_capacity_pps();
   }
   const std::optional<double> fraction = std::max(line_fraction, packet_fraction);
   // One capacity does not bound the other, but an inseparable group's rule would pass it anyway.
   const bool is_passed = packet_fraction || (line_fraction && vector != wire::VECTOR_TCP_SYN);
   if (is_separable(group) ? line_fraction && packet_fraction : is_passed) return fraction;
   if (!group.ceiling_pps) return std::nullopt;
-  return std::max(fraction.value_or(0), vector_pps / std::max(1.0, *group.ceiling_pps));
+  double equivalent_pps = vector_rate.pps;
+  if (const auto normal = capacity.normal_rates.find(vector);
+      normal != capacity.normal_rates.end() && normal->second.pps > 0) {
+    equivalent_pps = std::max(equivalent_pps,
+                              vector_rate.line_bps * normal->second.pps / normal->second.line_bps);
+  }
+  return std::max(fraction.value_or(0), equivalent_pps / std::max(1.0, *group.ceiling_pps));
 }
 
 void enable_rate_tests(const VictimCapacity& capacity, std::span<const TrafficRate> rates,

@@ -30,6 +30,10 @@ struct VictimCapacity {
   TrafficRate background;  // The normal traffic that the incident's filter does not match.
   ServiceCapacities services;
   std::optional<double> peak_syn_answer_pps;
+  std::map<Vector, TrafficRate> normal_rates;  // The profile's means within the incident's filter.
+
+  // Sets `background`, `normal_rates` and `peak_syn_answer_pps`.
+  void apply_profile(const VictimProfile& profile, const TrafficFilter& filter);
 
   // False if the vector's earlier peak exceeds `packet_rate`, which then describes another service.
   bool has_packet_rate(const TrafficGroup& group) const;
@@ -40,15 +44,14 @@ struct VictimCapacity {
   std::optional<double> get_packet_fraction(const TrafficGroup& group, double pps) const;
 };
 
-TrafficRate measure_background(const NormalTraffic& normal, const TrafficFilter& filter);
-
 // Returns the rate of each of `groups` in `samples`, plus what its rules drop.
 std::vector<TrafficRate> measure_group_rates(std::span<const TrafficGroup> groups,
                                              const WeightedSamples& samples,
                                              std::span<const LimitedTraffic> limited);
 
 // Returns the load as a multiple of the budget of the group at `index`: the known capacities,
-// or else the ceiling of its vector. Absent if neither is known. `rates` has one element per group.
+// or else the ceiling of its vector at its normal packet size. Absent if neither is known. `rates`
+// has one element per group.
 std::optional<double> get_budget_fraction(const VictimCapacity& capacity,
                                           std::span<const TrafficGroup> groups,
                                           std::span<const TrafficRate> rates, size_t index);

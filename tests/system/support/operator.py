@@ -36,7 +36,7 @@ def make_undecided_scenario():
 
 def make_small_flood_scenario():
     """Under the gate, a UDP flood with a signature adds a third to the victim's UDP clients."""
-    flood = make_flood(vector="udp", pps=300, start_s=8, headers={"payload_size": 900})
+    flood = make_flood(vector="udp", pps=300, start_s=8, source_port=123)
     flows = [make_clients(vector="udp", pps=1000), flood]
     scenario = make_chain(flows=flows, alerts=[make_alert(vector="udp", at_s=10)])
     scenario["networks"][0]["prefix_settings"] = [{"prefix": VICTIM, "verdict_policy": "gated"}]

@@ -14,7 +14,7 @@ class PrefixPolicyTest : public IncidentTest {
     run_for(5s);
     Flow& flood = add_flow(kFromC, pps);
     flood.spec.vector = wire::VECTOR_UDP;
-    flood.spec.headers.payload_size = 900;
+    flood.spec.source_port = 123;
     open_incident({.filter = {make_alert().filter.destination, wire::VECTOR_UDP}});
     return flood;
   }

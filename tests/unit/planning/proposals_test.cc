@@ -47,6 +47,14 @@ TEST_F(GateTest, OnlyBothCapacitiesReplaceTheCeiling) {
   EXPECT_EQ(get_plan().limits.size(), 1);
 }
 
+TEST_F(GateTest, LargePacketsExceedTheBudgetBelowTheCeiling) {
+  add_traffic(kEdge, add_signature_group(123, 4000), 500, 4000, {.payload_size = 1400});
+  capacity_.normal_rates[wire::VECTOR_UDP] = TrafficRate::from_packets(2000, 1000);
+  EXPECT_EQ(get_plan().limits.size(), 0);
+  capacity_.normal_rates[wire::VECTOR_UDP] = TrafficRate::from_packets(2000, 100);
+  EXPECT_EQ(get_plan().limits.size(), 1);
+}
+
 TEST_F(GateTest, FailedHandshakesNeedNoBudget) {
   const size_t plain = add_plain_group(4000);
   stream_.groups[plain].uses_handshakes = true;
