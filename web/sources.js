@@ -53,7 +53,8 @@ export function isLimited({kind, entry, limits}) {
 
 /** @param {Source[]} sources */
 export function countUnlimitedEntries(sources) {
-  return sources.filter((source) => source.entry.limit_state === 'unlimited').length;
+  return sources.filter(({kind, entry}) =>
+    kind !== 'boundary' && entry.limit_state === 'unlimited').length;
 }
 
 /** @param {Source[]} sources */

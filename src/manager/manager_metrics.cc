@@ -88,10 +88,18 @@ void update_probe_gauges(const ProbeView& probe) {
 size_t count_unlimited_entries(const IncidentView& incident) {
   const wire::IncidentFindings& findings = incident.findings;
   size_t count = 0;
+  std::set<uint32_t> unlimited_members;
   for (const auto* entries : {&findings.ingress(), &findings.reentries(), &findings.boundaries()}) {
-    count += std::ranges::count_if(*entries, [&](const auto& entry) {
-      return get_limit_state(incident, entry) == wire::LIMIT_STATE_UNLIMITED;
-    });
+    for (const auto& entry : *entries) {
+      if (get_limit_state(incident, entry) != wire::LIMIT_STATE_UNLIMITED) continue;
+      // The boundary to a member that has fallen silent repeats the flood of its named entry.
+      if (entries != &findings.boundaries()) {
+        unlimited_members.insert(entry.asn());
+      } else if (unlimited_members.contains(entry.boundary_asn())) {
+        continue;
+      }
+      ++count;
+    }
   }
   return count;
 }

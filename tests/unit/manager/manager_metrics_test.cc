@@ -15,6 +15,8 @@ TEST(UnlimitedEntriesTest, CountsEntriesReentriesAndBoundariesByTheirState) {
   EXPECT_EQ(count_unlimited_entries(incident), 0);
   for (auto* entry : {findings.add_ingress(), findings.add_reentries(), findings.add_boundaries()})
     entry->set_limit_state(wire::LIMIT_STATE_UNLIMITED);
+  EXPECT_EQ(count_unlimited_entries(incident), 2);
+  findings.mutable_boundaries(0)->set_boundary_asn(64514);
   EXPECT_EQ(count_unlimited_entries(incident), 3);
 }
 
