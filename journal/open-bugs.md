@@ -7,7 +7,6 @@ Most of these remain from a partial fix, whose `bug-*.md` file has the details. 
 | A previous back end's rules last until they expire | Reading | The enforcer has no address of the old socket router, and 0.4.0 stored no XDP pin directory |
 | An outbound rule passes about 120% after a reroute | Real daemons and a unit test | The rule keeps part of the transit's share until the counts follow |
 | A plain ACK rule leads to a SYN rule on new clients | A unit test's log | Probably the dropped ACKs count as failed handshakes |
-| An unlimited flood is shown as limited | Reading | [Signatures with the same rate count as one flood's](bug-unlimited-flood-shown-as-limited.md) |
 | A change from XDP leaves a gap, and a change back doubles drops | Real daemons | [The programs are detached at the start, and their counters stay pinned](bug-changed-data-plane-keeps-rules.md) |
 | A flood to closed ports is missed | Reading | [Its targets cannot be told from services without a sampled handshake](bug-flood-to-closed-ports.md) |
 | A flood of ICMP errors is late or missed | Real daemons | [It passes for the backscatter of the SYN flood](bug-firewall-errors-name-link.md), whichever link the SYN-ACKs took |
