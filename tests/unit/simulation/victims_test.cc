@@ -30,7 +30,7 @@ TEST_P(NamedVictimTest, MeetsAllGoals) {
 
 INSTANTIATE_TEST_SUITE_P(Cases, NamedVictimTest,
                          testing::Values("cgnat-random-udp", "dns-queries", "vpn-random-ports",
-                                         "web-crowd"));
+                                         "web-crowd", "copied-syns"));
 
 }  // namespace
 }  // namespace bifrost::simulation
