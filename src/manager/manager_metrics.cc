@@ -52,10 +52,10 @@ void update_incident_gauges(std::vector<IncidentView> incidents) {
           [](const IncidentView& view) { return view.findings.offered_pps(); });
   set_sum("delivered_packets_per_second", "The open incidents' rate at the victims.",
           [](const IncidentView& view) { return view.findings.delivered_pps(); });
-  set_sum("offered_bits_per_second", "The open incidents' IP bit rate before the limits.",
-          [](const IncidentView& view) { return view.findings.offered_bps(); });
-  set_sum("delivered_bits_per_second", "The open incidents' IP bit rate at the victims.",
-          [](const IncidentView& view) { return view.findings.delivered_bps(); });
+  set_sum("offered_bytes_per_second", "The open incidents' IP byte rate before the limits.",
+          [](const IncidentView& view) { return view.findings.offered_bps() / kBitsPerByte; });
+  set_sum("delivered_bytes_per_second", "The open incidents' IP byte rate at the victims.",
+          [](const IncidentView& view) { return view.findings.delivered_bps() / kBitsPerByte; });
   set_sum("unknown_offered_rates", "Open incidents whose offered rate is only a lower bound.",
           [](const IncidentView& view) { return view.findings.is_offered_unknown() ? 1 : 0; });
   set_sum("unknown_delivered_rates", "Open incidents whose delivered rate is only a lower bound.",
