@@ -24,7 +24,7 @@ std::string explain_verdict(const wire::IncidentFindings::Entry& entry) {
     case wire::VERDICT_REASON_SIGNATURE_MATCHED:
       return fmt::format("Its packets have the flood's signature ({}).", labels);
     case wire::VERDICT_REASON_ABOVE_CEILING:
-      return fmt::format("Its {} exceeded {}.", rate, ceiling);
+      return fmt::format("Its {} exceeds {}, as of the verdict.", rate, ceiling);
     case wire::VERDICT_REASON_LIMIT_EXCEEDED:
       return "Its traffic still exceeds the limit on this link.";
     case wire::VERDICT_REASON_HANDSHAKES_COMPLETE:
