@@ -67,3 +67,23 @@ the implementation, so we checked that it can:
 
 Not covered: changes of membership, and a connection whose end one side notices late. With five or more nodes, a node that
 acknowledges a write and then loses its disk and catches up, all within the writer's 2 s, could be counted although it lacks the write.
+
+## Cost
+
+Lab members with two managers and one enforcer, all on three cores and one disk of a shared host with a load average near 100. Medians in
+milliseconds of three alternating runs, so the spread is mostly the disk's:
+
+| Request | 3ceab89 | With registers |
+|---|---|---|
+| Read an incident (200 a run) | 2.0, 2.1, 2.3 | 2.5, 3.2, 2.9 |
+| Set its rate (200) | 27, 41, 39 | 51, 44, 48 |
+| Revoke a lease (100) | 34, 38, 31 | 46, 51, 54 |
+| Set the rate, other manager dead (100) | 22, 23, 7 | 31, 22, 21 |
+| Set the rate, other manager just paused (3) | 2,241, 2,130, 2,068 | 2,167, 2,046, 2,243 |
+
+A read adds a round trip. A change adds a second transaction at each manager, for the register beside the audit record. The quorum
+alone needs one round trip and one disk write with any one node failed (`AnyOneFailedNodeOrDiskDelaysNoConfirmation`), but the reply
+still waits up to 2 s for a paused manager to store the audit record.
+
+No change is refused for lack of a quorum. It gets 503 `unconfirmed` instead of 200 while one of two nodes is down, while two of three
+are, and while one of three is down and another has restarted since (`test_quorum.py`). The last case lasts until the first node returns.
