@@ -11,23 +11,26 @@ constexpr double kIdleShareFraction = 0.1;
 // drops the clients behind the rules instead, so it shrinks as their part grows.
 constexpr double kMaxHeadroomFraction = 0.1;
 
-// The traffic that the rules without a separable signature must reduce.
+// The traffic that the rules without a separable signature must reduce. It includes the rule's own
+// group, whose signature the back end may lack.
 struct InseparableLoad {
   TrafficRate total;
   double vector_pps = 0;
 };
 
 InseparableLoad sum_inseparable_load(const VictimLoad& load, std::span<const TrafficGroup> groups,
-                                     Vector vector) {
+                                     const TrafficGroup& own) {
   InseparableLoad sum;
   const auto rates = load.group_rates.find(SampleSource::kVictim);
   if (rates == load.group_rates.end()) return sum;
   for (size_t index = 0; index < groups.size(); ++index) {
     const TrafficGroup& group = groups[index];
-    if (is_separable(group) || group.is_proven || (group.is_outside_flood && !group.is_signature))
+    if ((is_separable(group) && group.filter != own.filter) || group.is_proven ||
+        (group.is_outside_flood && !group.is_signature))
       continue;
     sum.total += rates->second[index];
-    if (group.plain_filter.vector == vector) sum.vector_pps += rates->second[index].pps;
+    if (group.plain_filter.vector == own.plain_filter.vector)
+      sum.vector_pps += rates->second[index].pps;
   }
   return sum;
 }
@@ -52,7 +55,7 @@ FloodFigures share_capacity(FloodFigures figures, const VictimCapacity& capacity
     unlimited += rate;
     if (each == vector) unlimited_vector_pps = rate.pps;
   }
-  const InseparableLoad inseparable = sum_inseparable_load(load, groups, vector);
+  const InseparableLoad inseparable = sum_inseparable_load(load, groups, group);
   const double flood_pps =
       std::max(kMinFloodPps, std::max(figures.flood_pps - unlimited.pps, load.limited_peak_pps) -
                                  figures.signature_pps - idle_peak_pps);

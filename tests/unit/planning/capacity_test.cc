@@ -43,6 +43,15 @@ TEST_F(CapacityTest, SignatureThatMatchesManyClientsPassesTheCapacity) {
   EXPECT_EQ(get_rate_pps({kEdge, get_filter(signature)}), 3000);
 }
 
+TEST_F(CapacityTest, PlainRuleInPlaceOfASignaturePassesTheLinkCapacity) {
+  const size_t signature = add_signature_group(123, 200);
+  stream_.groups[signature].filter.pattern.tcp_window = 0;
+  add_traffic(kEdge, signature, 10'000, 200);
+  set_rule_features(0);
+  capacity_.line_rate = BitRate{2.4e6};
+  EXPECT_NEAR(get_rate_pps({kEdge, kUdp}), 3000, 1);
+}
+
 TEST_F(CapacityTest, SynClassIsAtMostTwiceTheAnswers) {
   capacity_.peak_syn_answer_pps = 1000;
   EXPECT_EQ(bound_syn_class({.answered_pps = 8000}, capacity_).answered_pps, 2000);
