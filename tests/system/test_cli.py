@@ -115,6 +115,9 @@ def test_operator_orders_lifts_and_pins_limits(start_lab):
 
     run_cli(victim, "limit", "pin", incident_id, 64513, "b-edge", "--rate-pps", 5000)
     assert lab.wait_for_event("rule", action="install", link="b-edge")["rate_pps"] == 5000
+    shown = run_cli(victim, "limit", "pin", incident_id, 64513, "b-edge", "--rate-bps", 2_000_000)
+    assert "pinned at 2.0 Mbit/s" in shown
+    lab.wait_for_event("rule", link="b-edge", rate_bps=2_000_000)
     run_cli(victim, "limit", "reset", incident_id, 64513, "b-edge")
     lab.wait_for_event("rule", action="remove", link="b-edge")
     assert "c-edge of AS64514: lifted" in run_cli(victim, "audit", "--action", "link_override_set")

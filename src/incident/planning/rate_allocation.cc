@@ -7,7 +7,7 @@
 #include "incident/planning/observations.h"
 #include "incident/planning/victim_load.h"
 #include "lease/limit_request.h"
-#include "packet/filter_inclusion.h"
+#include "packet/filter_algebra.h"
 
 namespace bifrost {
 namespace {
@@ -52,7 +52,7 @@ bool is_counted_by_udp_rule(const PlanInput& input, const LeaseKey& key) {
   if (!traffic.source_port)
     traffic.source_port = get_vector_definition(key.rule.vector, false).source_port;
   return std::ranges::any_of(input.leases.find_link_leases(key.link), [&](const auto& element) {
-    return element.second.count && includes_filter(element.first.rule, traffic);
+    return element.second.count && contains(element.first.rule, traffic);
   });
 }
 
