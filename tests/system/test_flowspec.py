@@ -15,7 +15,7 @@ from support.enforcement import (
     wait_for_leases,
 )
 from support.lab import wait_until
-from support.scenarios import VICTIM_ASN, make_alert, make_chain, make_flood
+from support.scenarios import VICTIM_ASN, make_alert, make_chain, make_clients, make_flood
 
 HOLD_TIME_S = 9
 # Each vector's protocol for IPv4 and IPv6, and its other components as BIRD prints them.
@@ -26,7 +26,7 @@ VECTOR_COMPONENTS = {
     "tcp_rst": ((6, 6), "tcp flags 0x4/0x4 && 0x0/0x2"),
     "udp": ((17, 17),),
     "dns_response": ((17, 17), "sport 53"),
-    "fragment": (None, "fragment 0x2/0x2 || 0x4/0x4"),
+    "fragment": (None, "fragment is_fragment || first_fragment"),
     "icmp": ((1, 58),),
 }
 # Each of the four ICMP leases has a second route, for the path MTU errors of IPv4 or IPv6.
@@ -164,3 +164,23 @@ def test_sessions_work_with_common_router_settings(isolated_namespace, start_lab
     warnings = get_warnings()
     assert "127.0.0.1:1796" in warnings[0] and "unacceptable hold time" in warnings[1]
     assert [router.count_routes() for router in routers[-2:]] == [0, 0]
+
+
+def test_route_spares_the_port_of_the_victims_service(
+    isolated_namespace, start_lab, tmp_path_factory
+):
+    directory = tmp_path_factory.mktemp("bird") / "router"
+    bird = Bird(isolated_namespace, directory, port=179, asn=INGRESS_ASN, speaker_asn=INGRESS_ASN)
+    flows = [
+        make_clients(vector="udp", destination_port=51820, pps=300),
+        make_flood(vector="udp", destination_ports={"min": 1, "max": 65535}, start_s=12),
+    ]
+    lab = start_lab(make_chain(flows=flows, alerts=[make_alert(vector="udp", at_s=14)]))
+    settings = """type = "flowspec"
+        router_id = "192.0.2.2"
+        routers = [{address = "127.0.0.1", source_address = "127.0.0.2"}]"""
+    replace_data_plane(lab.get_enforcer(INGRESS_ASN), settings)
+    (lease,) = wait_for_leases(lab.get_manager(INGRESS_ASN), state="announced")
+    assert lease["match"].endswith("destination port not 51820")
+    (components,) = wait_until(bird.list_flows)
+    assert "dport <= 51819,>= 51821" in components
