@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "packet/filter_inclusion.h"
+#include "packet/filter_algebra.h"
 
 namespace bifrost {
 namespace {

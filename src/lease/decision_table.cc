@@ -4,7 +4,7 @@
 #include <set>
 
 #include "common/protocol_limits.h"
-#include "packet/filter_inclusion.h"
+#include "packet/filter_algebra.h"
 
 namespace bifrost {
 namespace {
@@ -47,7 +47,7 @@ bool DecisionTable::is_in_scope(const Lease& lease, wire::LeaseAction action,
   const bool is_same_link = lease.match.link == subject.match.link;
   if (action == wire::LEASE_ACTION_APPROVED) {
     return is_same_incident && is_same_link && lease.match.direction == subject.match.direction &&
-           includes_filter(subject.match.filter, lease.match.filter);
+           bifrost::contains(subject.match.filter, lease.match.filter);
   }
   const bool overlaps = lease.match.filter.destination.overlaps(subject.match.filter.destination);
   return action == wire::LEASE_ACTION_REVOKED
@@ -310,7 +310,7 @@ bool DecisionTable::has_close_after(Asn requester, const TimedFilter& alert) con
   for (auto entry = closed_incidents_.lower_bound({requester, ""});
        entry != closed_incidents_.end() && entry->first.first == requester; ++entry) {
     const std::optional<TimedFilter>& close = entry->second;
-    if (close && close->time > alert.time && includes_filter(close->filter, alert.filter)) {
+    if (close && close->time > alert.time && bifrost::contains(close->filter, alert.filter)) {
       return true;
     }
   }

@@ -5,9 +5,6 @@
 
 namespace bifrost {
 
-inline bool includes_filter(const TrafficFilter& outer, const TrafficFilter& inner) {
-  return contains(outer, inner);
-}
 inline constexpr auto& may_overlap = intersects_as_wider;
 inline constexpr auto& may_share_vector = intersects_by_vector;
 

@@ -12,7 +12,7 @@
 #include "lease/lease.h"
 #include "lease/lease_table.h"
 #include "lease/limit_checks.h"
-#include "packet/filter_inclusion.h"
+#include "packet/filter_algebra.h"
 
 namespace bifrost {
 namespace {
@@ -416,7 +416,7 @@ LeaseKey LeaseController::select_primary_lease(const LimitKey& limit_key) {
   }
   LeaseKey key{limit_key.link, limit_key.rule, incident_id_};
   for (const auto& [vector, id] : legacy_vector_ids_) {
-    if (includes_filter({key.rule.destination, vector}, key.rule)) key.incident_id = id;
+    if (contains({key.rule.destination, vector}, key.rule)) key.incident_id = id;
   }
   // The desired limit gives the time of its flood, and an operator's limit has none.
   if (!leases_.contains(key)) track_lease(key).flood_time -= kMaxRuleLifetime;
