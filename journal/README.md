@@ -113,6 +113,7 @@ Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attem
 - [lab](lab.md): Faults without privileges or test switches. *Partly superseded.*
 - [simulation](simulation.md): The deterministic simulation.
 - [traffic-model](traffic-model.md): Clients, handshakes and victims in the lab.
+- [realistic-victims](realistic-victims.md): Sessions, finite links and the cases that limits still fail.
 - [promise-checker](promise-checker.md): Checking the promises L1 to L4.
 - [history-checker](history-checker.md): The first checker and its reviews. *Partly superseded.*
 - [fault-campaigns](fault-campaigns.md): Searches for failing schedules. *Partly superseded.*
