@@ -299,7 +299,8 @@ class SamplePath {
 };
 
 // Returns a group number for each sample. Every link gave the same answer for a group's samples.
-std::vector<size_t> group_samples(const RoundResult& round, const RepeatIndex& repeats) {
+std::vector<size_t> group_samples(const RoundResult& round, const RepeatIndex& repeats,
+                                  const std::vector<uint32_t>& possible_replies) {
   std::vector<size_t> groups(round.get_sample_count());
   for (uint32_t sample = 0; sample < groups.size(); ++sample) {
     groups[sample] = round.is_repeated(sample) ? 2 : repeats.may_be_repeated(sample) ? 1 : 0;
@@ -313,6 +314,7 @@ std::vector<size_t> group_samples(const RoundResult& round, const RepeatIndex& r
     }
     group_count += new_groups.size();
   };
+  split_groups(possible_replies);
   for (const auto& [asn, member] : round.get_members()) {
     for (const LinkObservation& link : member.links) {
       split_groups(link.matched_samples);
@@ -338,7 +340,8 @@ bool may_be_copies(const std::vector<uint32_t>& samples, const LinkMatches& matc
 RoundPaths attribute_samples(const RoundResult& round) {
   const RepeatIndex repeats(round);
   const UncertainPeers uncertain_peers = find_uncertain_peers(round);
-  const std::vector<size_t> groups = group_samples(round, repeats);
+  const std::vector<uint32_t> possible_replies = list_possible_replies(round);
+  const std::vector<size_t> groups = group_samples(round, repeats, possible_replies);
   std::map<size_t, std::vector<uint32_t>> samples_by_group;
   for (uint32_t sample = 0; sample < groups.size(); ++sample) {
     samples_by_group[groups[sample]].push_back(sample);
@@ -366,7 +369,9 @@ RoundPaths attribute_samples(const RoundResult& round) {
       if (match.observation->kind == wire::LINK_KIND_IXP && !match.is_edge())
         std::ranges::copy(samples, std::back_inserter(ixp_peers[match.get_link()][match.peer_asn]));
     }
-    if (remove_loop_matches(round, uncertain_peers, samples, *matches[sample])) {
+    if (remove_loop_matches(round, uncertain_peers, samples,
+                            std::ranges::binary_search(possible_replies, sample),
+                            *matches[sample])) {
       for (const uint32_t index : samples) has_looped[index] = true;
     }
     const SampleGraph graph(round, uncertain_peers, sample, *matches[sample]);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "packet/traffic_filter.h"
+
 namespace bifrost {
 namespace {
 
@@ -31,13 +33,32 @@ bool awaits_mean_ttl(const LinkObservation& link) {
   return link.get_offered_pps() > 0 && !link.rates.front().is_exact();
 }
 
-// The origin's routers lower a TTL by at least 1. The means compare only if both links carry the
-// same packets.
-bool has_ttl_of_return(const LinkObservation& inbound, const LinkObservation& exit) {
-  constexpr double kMinCommonFraction = 0.9;
-  return !awaits_mean_ttl(inbound) && !awaits_mean_ttl(exit) && inbound.get_mean_ttl() > 0 &&
-         inbound.get_mean_ttl() < exit.get_mean_ttl() + 0.5 &&
-         measure_common_fraction(exit, inbound) >= kMinCommonFraction;
+// Returns the fraction of the matches of `exit` that no link into the origin but `inbound` has.
+double measure_unexplained_fraction(const RoundResult& round, const LinkObservation& inbound,
+                                    const LinkObservation& exit) {
+  std::vector<bool> has_arrived(round.get_sample_count());
+  for (const LinkObservation* link : round.find_arrival_links(round.get_origin())) {
+    if (link == &inbound) continue;
+    for (const uint32_t sample : link->matched_samples) has_arrived[sample] = true;
+  }
+  const auto count = std::ranges::count_if(exit.matched_samples,
+                                           [&](uint32_t sample) { return !has_arrived[sample]; });
+  return static_cast<double>(count) / static_cast<double>(exit.matched_samples.size());
+}
+
+// True if `inbound` follows `exit`, whose packets are the loop's to `loop_fraction`. Each return
+// follows a delivery, and the origin's routers lower its TTL. Behind a limit, the two links carry
+// different packets, so that only their counts compare.
+bool follows_delivery(const LinkObservation& inbound, const LinkObservation& exit,
+                      double loop_fraction) {
+  constexpr double kMinLoopFraction = 0.9;
+  constexpr double kMaxUnlimitedRatio = 1.5;
+  if (loop_fraction < kMinLoopFraction || awaits_mean_ttl(inbound) || awaits_mean_ttl(exit) ||
+      inbound.get_offered_pps() >= kMaxUnlimitedRatio * exit.get_offered_pps()) {
+    return false;
+  }
+  return exit.get_offered_pps() > kMaxUnlimitedRatio * inbound.get_offered_pps() ||
+         inbound.get_mean_ttl() < exit.get_mean_ttl() + 0.5;
 }
 
 // True if `exit` has delivered the packets of `inbound` more often than all other links into the
@@ -57,8 +78,26 @@ bool delivers_several_passes(const RoundResult& round, const LinkObservation& in
 
 }  // namespace
 
+std::vector<uint32_t> list_possible_replies(const RoundResult& round) {
+  const std::vector<Sample>& samples = round.get_samples().samples;
+  std::vector<uint32_t> replies;
+  if (samples.empty()) return replies;
+  const auto [first, last] =
+      std::ranges::minmax(samples | std::views::transform([](const Sample& sample) {
+                            return sample.input.get_destination();
+                          }));
+  for (uint32_t index = 0; index < samples.size(); ++index) {
+    const DigestInput& input = samples[index].input;
+    const IpAddress source = input.get_source();
+    if (first <= source && source <= last && !matches_vector(input, wire::VECTOR_TCP_SYN))
+      replies.push_back(index);
+  }
+  return replies;
+}
+
 bool remove_loop_matches(const RoundResult& round, const UncertainPeers& uncertain_peers,
-                         std::span<const uint32_t> samples, LinkMatches& matches) {
+                         std::span<const uint32_t> samples, bool may_be_replies,
+                         LinkMatches& matches) {
   const Asn origin = round.get_origin();
   std::vector<const LinkObservation*> exits;
   std::vector<const LinkObservation*> returns;
@@ -72,19 +111,34 @@ bool remove_loop_matches(const RoundResult& round, const UncertainPeers& uncerta
       arrival = match.observation;
     }
   }
-  if (exits.empty() || returns.empty() || arrival == nullptr) return false;
+  if (exits.empty() || returns.empty()) return false;
 
   const SampleGraph graph(round, uncertain_peers, samples[0], matches);
   const bool has_further_exit = std::ranges::any_of(graph.get_nodes(), [&](const auto& element) {
     const auto& [asn, node] = element;
     return node.exit_count > (asn == origin ? 1 : 0);
   });
+  const bool may_arrive_unobserved = graph.has_unobserved_edge(origin, wire::DIRECTION_IN) ||
+                                     !graph.find_unobserved_upstream(origin).empty();
+  const bool may_be_unprobed_entry = arrival == nullptr && may_arrive_unobserved && !may_be_replies;
+  if (may_be_unprobed_entry &&
+      (awaits_mean_ttl(*returns.front()) || awaits_mean_ttl(*exits.front())) &&
+      returns.front()->link.id == exits.front()->link.id) {
+    matches.clear();
+    return false;
+  }
   const auto is_return = [&](const LinkObservation* inbound, const LinkObservation* exit) {
-    if (inbound->link.id == exit->link.id) return true;
+    const bool is_same_link = inbound->link.id == exit->link.id;
+    if (arrival == nullptr) {
+      return is_same_link && may_be_unprobed_entry &&
+             follows_delivery(*inbound, *exit,
+                              measure_unexplained_fraction(round, *inbound, *exit));
+    }
+    if (is_same_link) return true;
     // A packet that returns on a second link from a detour needs a further exit to be delivered.
     if (has_further_exit || carries_copies(round, *arrival, samples)) return false;
     return !graph.has_unobserved_edge(origin, wire::DIRECTION_OUT) ||
-           has_ttl_of_return(*inbound, *exit) ||
+           follows_delivery(*inbound, *exit, measure_common_fraction(*exit, *inbound)) ||
            delivers_several_passes(round, *inbound, *exit, *arrival);
   };
   return std::erase_if(matches, [&](const LinkMatch& match) {

@@ -42,7 +42,7 @@ Result<std::vector<bool>> find_crossing_samples(const wire::DirectionResult& res
   return has_crossed;
 }
 
-// Keeps the samples that arrived on no probed link.
+// Keeps the samples that arrived on none of the links of `responses`.
 Result<wire::SampleBatch> select_unseen_samples(
     const wire::SampleBatch& samples, const std::map<LinkId, wire::LookupResponse>& responses) {
   BIFROST_ASSIGN(const SampleBatchView view, SampleBatchView::create(samples));
@@ -121,8 +121,10 @@ void EvidenceChecker::exclude_inbound_samples(const Lease& lease, const Evidence
                                               wire::EvidenceRequest request, Callback on_done) {
   std::vector<LinkId> probed_links;
   for (const Link& link : probes_.get_links()) {
-    // A scrubber returns packets that the member has sent to it.
-    if (link.probe && !link.is_scrubber()) probed_links.push_back(link.id);
+    // A scrubber, or a customer in a routing loop, returns packets that the member has sent to it.
+    const bool returns_packets = link.is_scrubber() || (link.id == lease.match.link &&
+                                                        link.kind == wire::LINK_KIND_CUSTOMER);
+    if (link.probe && !returns_packets) probed_links.push_back(link.id);
   }
   wire::LookupRequest lookup;
   *lookup.mutable_reference() = request.reference();

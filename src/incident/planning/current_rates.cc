@@ -1,5 +1,7 @@
 #include "incident/planning/current_rates.h"
 
+#include "evidence/routing_loops.h"
+
 namespace bifrost {
 namespace {
 
@@ -56,7 +58,7 @@ double estimate_lease_drops(const TrackedLease& lease) {
 // Returns `counted_pps`, the count of `filter` on `link`, without the transit of an outbound link.
 double subtract_transit(const RateSources& sources, const DirectedLink& link,
                         const TrafficFilter& filter, double counted_pps) {
-  if (link.direction != wire::DIRECTION_OUT) return counted_pps;
+  if (link.direction != wire::DIRECTION_OUT) return {counted_pps};
   const EvidenceWindow& window = sources.stream.window;
   double passed_pps = counted_pps;
   double transit_pps = 0;
@@ -109,11 +111,17 @@ bool returns_loop(const EvidenceWindow& window, const DirectedLink& link) {
   return 2 * entry_count < match_count;
 }
 
-// Returns the fraction of the samples, by weight, that match none of `links`.
-double measure_unmatched_fraction(const EvidenceWindow& window,
-                                  std::span<const DirectedLink> links) {
+struct UnmatchedSamples {
+  double min_packet_fraction = 0;  // Their packets, relative to the passes of all samples.
+  size_t looped_count = 0;
+};
+
+// Measures the samples that match none of `links`.
+UnmatchedSamples measure_unmatched_samples(const EvidenceWindow& window,
+                                           std::span<const DirectedLink> links) {
   double total_weight = 0;
   double unmatched_weight = 0;
+  size_t looped_count = 0;
   for (const EvidenceWindow::Round& round : window.get_rounds()) {
     std::vector<bool> is_matched(round.result->get_sample_count());
     for (const DirectedLink& link : links) {
@@ -124,35 +132,45 @@ double measure_unmatched_fraction(const EvidenceWindow& window,
     for (size_t sample = 0; sample < is_matched.size(); ++sample) {
       const double weight = round.result->get_samples().details[sample].weight;
       total_weight += weight;
-      if (!is_matched[sample]) unmatched_weight += weight;
+      if (is_matched[sample]) continue;
+      looped_count += round.has_looped[sample] ? 1 : 0;
+      unmatched_weight += round.has_looped[sample] ? weight / kMaxLoopPassCount : weight;
     }
   }
-  return total_weight > 0 ? unmatched_weight / total_weight : 1;
+  return {total_weight > 0 ? unmatched_weight / total_weight : 1, looped_count};
 }
 
-// The victim's probes count every pass of a routing loop, but a packet enters its member once.
-double estimate_delivered_pps(const RateSources& sources) {
+struct DeliveredRate {
+  double pps = 0;
+  bool is_lower_bound = false;
+};
+
+// The victim's probes count every pass of a routing loop, but a packet enters its member once. No
+// probe counts that entry on an unprobed link, so the number of passes is then unknown.
+DeliveredRate estimate_delivered_rate(const RateSources& sources) {
   const double counted_pps = sources.victim.offered_pps;
   const EvidenceWindow& window = sources.stream.window;
   size_t looped_count = 0;
   for (const EvidenceWindow::Round& round : window.get_rounds())
     looped_count += std::ranges::count(round.has_looped, true);
-  if (looped_count < kMinGroupSampleCount) return counted_pps;
+  if (looped_count < kMinGroupSampleCount) return {counted_pps};
   const RoundResult& round = *window.get_rounds().back().result;
   const MemberObservation* origin = round.find_member(round.get_origin());
-  if (origin == nullptr) return counted_pps;
+  if (origin == nullptr) return {counted_pps};
   double arriving_pps = 0;
   std::vector<DirectedLink> arrival_links;
   for (const LinkObservation& link : origin->links) {
     if (!link.is_inbound() || (link.is_edge() && returns_loop(window, link.link))) continue;
     const auto count = sources.counts.find_count(link.link, sources.filter, sources.now);
-    if (!count) return counted_pps;
+    if (!count) return {counted_pps};
     arriving_pps += std::max(0.0, count->offered_pps - estimate_link_drops(sources, link.link));
     arrival_links.push_back(link.link);
   }
+  UnmatchedSamples unmatched;
   if (origin->has_unprobed_edge_links || !origin->unprobed_peers.empty())
-    arriving_pps += counted_pps * measure_unmatched_fraction(window, arrival_links);
-  return std::min(counted_pps, arriving_pps);
+    unmatched = measure_unmatched_samples(window, arrival_links);
+  arriving_pps += counted_pps * unmatched.min_packet_fraction;
+  return {std::min(counted_pps, arriving_pps), unmatched.looped_count >= kMinGroupSampleCount};
 }
 
 // Requires the packet rates of `findings`. A rate stays 0 if a probe reports no bits.
@@ -207,14 +225,14 @@ void add_current_rates(const RateSources& sources, wire::IncidentFindings& findi
       }
     }
   }
-  const double delivered_pps = estimate_delivered_pps(sources);
+  const auto [delivered_pps, is_lower_bound] = estimate_delivered_rate(sources);
   // The victim's mean still includes packets from before a new limit, which count as dropped too.
   findings.set_offered_pps(std::min(delivered_pps + sources.leases.estimate_dropped_pps(),
                                     std::max(sources.flood_pps, entering_pps)));
   findings.set_delivered_pps(delivered_pps);
   add_bit_rates(sources, findings);
   // The probes of idle links still answer when those that carry the traffic have failed.
-  findings.set_is_delivered_unknown(!sources.victim.is_available ||
+  findings.set_is_delivered_unknown(is_lower_bound || !sources.victim.is_available ||
                                     (!sources.victim.is_complete && sources.has_local_gap));
   findings.set_is_offered_unknown(
       findings.is_delivered_unknown() ||

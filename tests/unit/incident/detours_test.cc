@@ -145,11 +145,32 @@ TEST_F(RoutingLoopTest, FloodThatStartsOnTheVictimsLinkIsNamed) {
   EXPECT_EQ(get_named_links(), Names{"a-victim"});
 }
 
-TEST_F(RoutingLoopTest, KnownIssueLoopHidesAnUnprobedEntryOfTheVictimsMember) {
+TEST_F(RoutingLoopTest, UnprobedEntryOfTheVictimsMemberIsLimitedOutbound) {
   unprobed_ends_ = {"a-edge@a"};
   play_flood(append_loop({"a-edge", "a-victim"}));
+  EXPECT_EQ(get_rule("a-victim").match.direction, wire::DIRECTION_OUT);
+  run_for(70s);
+  EXPECT_EQ(get_rule("a-victim").match.direction, wire::DIRECTION_OUT);
+}
+
+// The victim's replies to its own address would have the same matches.
+TEST_F(RoutingLoopTest, KnownIssueLoopOfPossibleRepliesHidesAnUnprobedEntry) {
+  unprobed_ends_ = {"a-edge@a"};
+  start_alliance();
+  Flow& flood = add_flow(append_loop({"a-edge", "a-victim"}), 2000);
+  Alert alert = make_alert();
+  flood.spec.vector = alert.filter.vector = wire::VECTOR_TCP_RST;
+  flood.spec.source_prefixes = {alert.filter.destination};
+  open_incident(alert);
+  run_for(10s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_rule("a-victim").match.direction, wire::DIRECTION_OUT),
                           "DIRECTION_OUT");
+}
+
+TEST_F(RoutingLoopTest, FloodThatStartsOnTheVictimsLinkIsLimitedInboundBesideAnUnprobedLink) {
+  unprobed_ends_ = {"a-edge@a"};
+  play_flood(append_loop({"a-victim"}));
+  EXPECT_EQ(get_rule("a-victim").match.direction, wire::DIRECTION_IN);
 }
 
 TEST_F(RoutingLoopTest, IncidentRatesCountEachPacketOnce) {
@@ -167,7 +188,7 @@ TEST_F(RoutingLoopTest, IncidentRatesCountEachPacketOnce) {
   EXPECT_NEAR(get_view().findings.delivered_pps(), 500, 100);
 }
 
-TEST_F(RoutingLoopTest, KnownIssueRatesCountEveryPassOfAnUnprobedEntry) {
+TEST_F(RoutingLoopTest, RatesOfAnUnprobedEntryAreLowerBounds) {
   unprobed_ends_ = {"a-edge@a"};
   start_alliance();
   add_flow(append_loop({"a-edge", "a-victim"}), 500);
@@ -175,9 +196,10 @@ TEST_F(RoutingLoopTest, KnownIssueRatesCountEveryPassOfAnUnprobedEntry) {
   alert.tolerated_rate = PacketRate{100'000};
   open_incident(alert);
   run_for(5s);
-  const double pps = get_view().findings.delivered_pps();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(pps, 500, 100), "pps");
-  EXPECT_NEAR(pps / 11, 500, 100);  // Each packet crosses a-victim 11 times toward the victim.
+  const wire::IncidentFindings findings = get_view().findings;
+  EXPECT_TRUE(findings.is_delivered_unknown() && findings.is_offered_unknown());
+  EXPECT_THAT(findings.delivered_pps(), testing::AllOf(testing::Gt(0), testing::Le(500)));
+  EXPECT_THAT(findings.offered_pps(), testing::AllOf(testing::Gt(0), testing::Le(500)));
 }
 
 TEST_F(RoutingLoopTest, RatesCountOnePassBesideAnUnprobedLink) {
