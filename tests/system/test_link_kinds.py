@@ -16,7 +16,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.enforcement import ROUTER_MAC, build_routable_frame, list_leases, wait_for_leases
-from support.lab import wait_until
 from support.packets import build_pcap
 from support.router_alliance import RouterAlliance
 from support.scenarios import make_alert, make_chain, make_flood
@@ -234,8 +233,11 @@ def test_failed_node_gets_no_ixp_port_limited(run_lab, target):
     assert {event["link"] for event in lab.read_history("rule", action="install")} == {"b-edge"}
 
 
-def test_port_is_limited_while_the_sending_member_is_down(start_lab):
+def test_port_is_limited_only_while_the_sending_member_is_down(start_lab):
     fault = {"at_s": 1, "until_s": 8, "action": "kill", "target": "manager:64513"}
     lab = start_lab(make_ixp_scenario(faults=[fault]))
     assert lab.wait_for_event("rule", link="a-ix")["t_s"] < 8
-    wait_until(lambda: lab.read_history("rule", link="b-edge"), 30)
+    limit_s = lab.wait_for_event("rule", link="b-edge")["t_s"]
+    assert lab.wait_for_event("rule", link="a-ix", action="remove")["t_s"] < limit_s + 20
+    lab.sleep_until(lab.get_time_s() + 5)
+    assert len(lab.read_history("rule", link="a-ix", action="install")) == 1

@@ -2,6 +2,7 @@
 
 #include "incident/planning/link_overrides.h"
 #include "incident/planning/observations.h"
+#include "packet/filter_algebra.h"
 
 namespace bifrost {
 namespace {
@@ -38,7 +39,62 @@ bool needs_fallback(const PlanInput& input, const Verdicts& verdicts,
          });
 }
 
+// True if the members' outbound ports account for the fall of the count of the IXP port `link`. A
+// larger fall may be the pause of a non-member's flood.
+bool has_fallen_with_senders(const RoundResult& round, const DirectedLink& link) {
+  constexpr double kMinSentFraction =
+      0.75;  // The port's peak includes its clients' retransmissions.
+  const auto get_fall_pps = [](const LinkObservation& port) {
+    return port.get_peak_pps() - port.get_offered_pps();
+  };
+  const LinkObservation* port = round.find_link(link);
+  if (port == nullptr || port->kind != wire::LINK_KIND_IXP || !port->is_inbound()) return false;
+  double sent_pps = 0;
+  for (const auto& [asn, member] : round.get_members()) {
+    for (const LinkObservation& other : member.links) {
+      if (asn != link.asn && other.kind == wire::LINK_KIND_IXP && !other.is_inbound())
+        sent_pps += get_fall_pps(other);
+    }
+  }
+  return sent_pps > 0 && sent_pps >= kMinSentFraction * get_fall_pps(*port);
+}
+
+bool is_superseded_port_limit(const PlanInput& input, const LimitKey& key,
+                              const DesiredLimit& desired) {
+  // The port's counts and samples show the upstream limits within this time, and a flood that goes
+  // on has left a newer sign after twice that.
+  constexpr Duration kMaxEvidenceLag = 7s;
+  // The limits that one round causes come into force within this time.
+  constexpr Duration kMaxOrderSpread = 1s;
+  const auto& rounds = input.streams.front()->window.get_rounds();
+  if (desired.is_manual || rounds.empty() ||
+      !has_fallen_with_senders(*rounds.back().result, key.link))
+    return false;
+  TimePoint upstream_time = TimePoint::min();
+  for (const auto& [other, lease] : input.leases.get_leases()) {
+    if (other.link.asn != key.link.asn && lease.is_in_force() && intersects(other.rule, key.rule))
+      upstream_time = std::max(upstream_time, lease.state_time);
+  }
+  const TrackedLease* lease = input.leases.find_enforced_lease(key);
+  return upstream_time != TimePoint::min() && upstream_time <= input.now - 2 * kMaxEvidenceLag &&
+         desired.flood_time <= upstream_time + kMaxEvidenceLag &&
+         (lease == nullptr || lease->state_time + kMaxOrderSpread < upstream_time);
+}
+
 }  // namespace
+
+std::set<DirectedLink> remove_superseded_port_limits(const PlanInput& input,
+                                                     DesiredLimits& limits) {
+  std::set<DirectedLink> ports;
+  std::erase_if(limits, [&](const auto& element) {
+    const auto& [key, desired] = element;
+    if (!is_superseded_port_limit(input, key, desired)) return false;
+    ports.insert(key.link);
+    return true;
+  });
+  for (const LimitKey& key : limits | std::views::keys) ports.erase(key.link);
+  return ports;
+}
 
 void record_boundary_flood(const LeaseIndex& lease_index, Verdicts& verdicts,
                            const SampleStream& stream, const ConfirmedEntry& entry,

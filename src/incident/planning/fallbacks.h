@@ -18,6 +18,10 @@ bool may_limit(const PlanInput& input, const Verdicts& verdicts, const Confirmed
 bool is_superseded_fallback(const PlanInput& input, const Verdicts& verdicts,
                             const DirectedLink& link, const TrackedLease& lease);
 
+// An IXP port is the entry of a member's flood while that member is silent. Removes the automatic
+// `limits` on ports whose flood has ended with that member's own limits, and returns those ports.
+std::set<DirectedLink> remove_superseded_port_limits(const PlanInput& input, DesiredLimits& limits);
+
 // The fallback faces a flood entry that an operator has lifted, and no entry that needs it.
 bool is_lifted_fallback(const PlanInput& input, const Verdicts& verdicts, const LimitKey& key,
                         const TrackedLease& lease);

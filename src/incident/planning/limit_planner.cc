@@ -1,6 +1,7 @@
 #include "incident/planning/limit_planner.h"
 
 #include "common/protocol_limits.h"
+#include "incident/planning/fallbacks.h"
 #include "incident/planning/lease_renewal.h"
 #include "incident/planning/link_overrides.h"
 #include "incident/planning/observations.h"
@@ -86,11 +87,14 @@ LimitPlan plan_limits(PlanInput input) {
   const LeaseIndex lease_index = build_lease_index(input);
   Verdicts verdicts = assess_entries(input, lease_index);
   DesiredLimits limits = reconcile_leases(input, verdicts, lease_index);
+  const std::set<DirectedLink> superseded_ports = remove_superseded_port_limits(input, limits);
   LimitPlan plan{.vectors = verdicts.vectors,
                  .flood_time = verdicts.flood_time,
                  .unexplained_pps = measure_unexplained_traffic(input, verdicts, limits)};
   plan.proposals = withhold_limits(input, verdicts, limits);
   plan.limit_states = find_limit_states(input, lease_index, verdicts, limits);
+  for (const DirectedLink& port : superseded_ports)
+    plan.limit_states[port] = wire::LIMIT_STATE_LIMITED;
   plan.overload = explain_overload(input, verdicts, limits, plan.proposals);
   plan.entries = std::move(verdicts.entries);
   plan.limits = std::move(limits);
