@@ -91,8 +91,10 @@ void FilterRate::add_slice(CountedSlice slice) {
 
 void FilterRate::fill_report(TimePoint reference_time, wire::RateReport& report) const {
   SliceSum second;
+  SliceSum watched;
   TrafficCount total;
   for (const CountedSlice& slice : std::views::reverse(slices_)) {
+    if (slice.is_exact) watched.add_earlier_slice(slice);
     if (second.duration < kMinSecondDuration) second.add_earlier_slice(slice);
     // An estimated slice has the TTLs of single packets.
     if (slice.is_exact || !second.is_exact || total.packet_count == 0) total += slice.count;
@@ -105,6 +107,8 @@ void FilterRate::fill_report(TimePoint reference_time, wire::RateReport& report)
     report.set_is_exact(second.is_exact);
     report.set_mean_ttl(total.ttl_sum / std::max(total.packet_count, 1.0));
   }
+  if (!second.is_exact && watched.get_arrival_seconds() >= kMinOfferedSeconds)
+    report.set_watched_pps(watched.count.packet_count / watched.get_arrival_seconds());
   if (peaks_.empty()) return;
   report.set_peak_pps(peaks_.front().pps);
   report.set_peak_age_ms(

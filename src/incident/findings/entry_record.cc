@@ -289,10 +289,11 @@ void EntryRecord::add_missing_rates(const SampleStream& stream, const RoundOutco
                                   is_uploaded ? count->offered_pps : INFINITY);
       }
     } else if (is_counted || rates_.get_total_pps() > 0) {
-      double pps = is_counted ? count->offered_pps : entry.sample_fraction * rates_.get_total_pps();
+      const double counted_pps = count ? rates_.convert_count(count->offered_pps, find_count) : 0;
+      double pps = is_counted ? counted_pps : entry.sample_fraction * rates_.get_total_pps();
       // The window may have rounds in which the link was unobserved or limited.
       if (count && link.direction == wire::DIRECTION_IN && entry.key.kind == EntryKind::kIngress)
-        pps = std::max(pps, count->offered_pps);
+        pps = std::max(pps, counted_pps);
       rates_.add_hidden_entry(link, {pps, first_entry_fraction * pps});
     } else {
       rates_.add_stream(stream, find_count, flood_pps, outcome.unreached);

@@ -142,6 +142,23 @@ std::map<DirectedLink, double> get_unsampled_rates(const RoundResult& round) {
   return rates;
 }
 
+// A count covers the last second, and a flood may have begun within it. The samples' weights cover
+// their own interval, so only a rate that holds throughout that interval may replace them. Returns
+// 0 if the samples of `link` are the better estimate.
+double estimate_steady_pps(const RoundResult& round, const LinkObservation& link,
+                           std::span<const double> weights, double counted_pps) {
+  if (link.rates.empty() || link.rates.front().is_exact()) return counted_pps;
+  const double steady_pps = std::max(counted_pps, link.rates.front().watched_pps());
+  const WeightedSamples& samples = round.get_samples();
+  if (samples.duration <= 1s) return steady_pps;
+  const TimePoint start = samples.get_newest_time() - 1s;
+  double sampled_count = 0;
+  for (const uint32_t sample : link.matched_samples) {
+    if (samples.samples[sample].time > start) sampled_count += weights[sample];
+  }
+  return 2 * sampled_count > counted_pps ? 0 : steady_pps;
+}
+
 }  // namespace
 
 void EntryRates::Tally::scale_weight(double factor) {
@@ -201,7 +218,10 @@ void EntryRates::add_round(const EvidenceWindow& window, const RoundOutcome& out
     if (outcome.result->find_member(link.asn) == nullptr) continue;
     const LinkObservation* observation = outcome.result->find_link(link);
     LinkTally& counts = tally.links[link];
-    double count = pps * tally.duration_s;
+    double count =
+        tally.duration_s * (observation == nullptr
+                                ? pps
+                                : estimate_steady_pps(*outcome.result, *observation, weights, pps));
     if (observation != nullptr && observation->has_transit()) {
       const double matched_count = sum_weights(observation->matched_samples);
       const double transit_count = matched_count - counts.packet_count;
@@ -292,6 +312,23 @@ void EntryRates::add_hidden_entry(const DirectedLink& link, const EntryRate& rat
   LinkTally& tally = past_.links[link];
   past_.packet_count += rate.first_entry_pps * duration_s - tally.first_entry_count;
   tally = {rate.pps * duration_s, rate.first_entry_pps * duration_s, tally.extra_s + unobserved_s};
+}
+
+double EntryRates::convert_count(double counted_pps, const CountFinder& find_count) const {
+  std::set<DirectedLink> links;
+  std::ranges::copy(past_.links | std::views::keys, std::inserter(links, links.end()));
+  for (const Tally& tally : rounds_ | std::views::values)
+    std::ranges::copy(tally.links | std::views::keys, std::inserter(links, links.end()));
+  double mean_pps = 0;
+  double current_pps = 0;
+  for (const DirectedLink& link : links) {
+    const double pps = get_rate(link).pps;
+    const std::optional<LinkCount> count = find_count(link);
+    if (pps == 0 || !count || link.direction != wire::DIRECTION_IN) continue;
+    mean_pps += pps;
+    current_pps += count->offered_pps;
+  }
+  return mean_pps < current_pps ? counted_pps * mean_pps / current_pps : counted_pps;
 }
 
 void EntryRates::raise_packet_count(const DirectedLink& link, double packet_count,

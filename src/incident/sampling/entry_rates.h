@@ -35,6 +35,10 @@ class EntryRates {
   // Keeps the rates, but lets the next round outweigh them.
   void discount_rounds();
 
+  // Returns the mean rate that has the ratio to the other entries' that `counted_pps` has to their
+  // current counts. Their means may include a time before the flood.
+  double convert_count(double counted_pps, const CountFinder& find_count) const;
+
   EntryRate get_rate(const DirectedLink& link) const;
   double get_total_pps() const;  // With the traffic that has no confirmed entry.
 

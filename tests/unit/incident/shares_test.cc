@@ -74,6 +74,17 @@ TEST_F(ShareTest, PacketsThatLeaveTheVictimsMemberTwiceCountOnce) {
   EXPECT_NEAR(get_share("a-edge"), 0.25, 0.04);
 }
 
+// The small entry has too few samples in the first round, which already limits the large one.
+TEST_F(ShareTest, EntryThatIsFoundLaterInTheFirstSecondIsNotOverrated) {
+  start_alliance();
+  add_flow(kFromC, 900);
+  add_flow(kFromD, 100);
+  run_for(80ms);
+  id_ = submit_alert(make_alert()).value().incident.id;
+  run_until([&] { return get_share("d-edge") > 0; });
+  EXPECT_NEAR(get_share("d-edge"), 0.1, 0.04);
+}
+
 TEST_F(ShareTest, SharesHoldInFirstSecondOfFlood) {
   start_alliance();
   add_flow(kFromC, 6000);
