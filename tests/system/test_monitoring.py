@@ -10,7 +10,7 @@ import yaml
 
 from support.lab import REPOSITORY, send_request, wait_until
 from support.operator import make_approval_scenario, open_approval_incident
-from support.scenarios import VICTIM_ASN, make_chain
+from support.scenarios import VICTIM_ASN, make_alert, make_chain, make_flood
 
 EXAMPLES = REPOSITORY / "packaging/examples"
 RULES_FILE = EXAMPLES / "prometheus/bifrost.rules.yml"
@@ -28,6 +28,16 @@ def list_metric_names(*paths):
 
 def get_health_status(node):
     return send_request("GET", node.metrics_url.replace("/metrics", "/healthz")).status
+
+
+def test_flood_behind_a_boundary_counts_as_unlimited(start_lab):
+    fault = {"at_s": 0, "until_s": 15, "action": "kill", "target": f"manager:{VICTIM_ASN + 1}"}
+    lab = start_lab(make_chain(flows=[make_flood()], alerts=[make_alert()], faults=[fault]))
+    victim = lab.get_manager(VICTIM_ASN)
+    lab.wait_for_event("incident", lambda event: event["body"]["boundaries"])
+    wait_until(lambda: victim.read_metrics()["bifrost_unlimited_entries"] == 1, 10)
+    lab.wait_for_event("rule", link="b-edge")
+    wait_until(lambda: victim.read_metrics()["bifrost_unlimited_entries"] == 0, 20)
 
 
 def test_daemons_export_valid_metrics_that_fire_expected_alerts(start_lab, tmp_path):
@@ -103,7 +113,7 @@ def test_fault_counters_fire_alerts(tmp_path, values_by_series, expected_alerts)
 
 
 def test_examples_and_documentation_name_only_existing_metrics():
-    sources = "".join(path.read_text() for path in REPOSITORY.glob("src/*/*.*"))
+    sources = "".join(path.read_text() for path in REPOSITORY.glob("src/**/*.*"))
     for name in list_metric_names(RULES_FILE, DASHBOARD_FILE, REPOSITORY / "docs/monitoring.md"):
         assert f'"{name.removeprefix("bifrost_").removesuffix("_bucket")}"' in sources, name
 
