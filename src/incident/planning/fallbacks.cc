@@ -64,8 +64,6 @@ bool is_superseded_port_limit(const PlanInput& input, const LimitKey& key,
   // The port's counts and samples show the upstream limits within this time, and a flood that goes
   // on has left a newer sign after twice that.
   constexpr Duration kMaxEvidenceLag = 7s;
-  // The limits that one round causes come into force within this time.
-  constexpr Duration kMaxOrderSpread = 1s;
   const auto& rounds = input.streams.front()->window.get_rounds();
   if (desired.is_manual || rounds.empty() ||
       !has_fallen_with_senders(*rounds.back().result, key.link))
@@ -75,10 +73,8 @@ bool is_superseded_port_limit(const PlanInput& input, const LimitKey& key,
     if (other.link.asn != key.link.asn && lease.is_in_force() && intersects(other.rule, key.rule))
       upstream_time = std::max(upstream_time, lease.state_time);
   }
-  const TrackedLease* lease = input.leases.find_enforced_lease(key);
   return upstream_time != TimePoint::min() && upstream_time <= input.now - 2 * kMaxEvidenceLag &&
-         desired.flood_time <= upstream_time + kMaxEvidenceLag &&
-         (lease == nullptr || lease->state_time + kMaxOrderSpread < upstream_time);
+         desired.flood_time <= upstream_time + kMaxEvidenceLag;
 }
 
 }  // namespace
