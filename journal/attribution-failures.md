@@ -81,10 +81,29 @@ I first blamed stale uploads for the late releases. Ignoring them fixed 2 of 13;
 
 I rejected weights from the sampled member's counts: that member could then have an innocent outbound link limited.
 
+## Shares in a flood's first second
+
+A count covers the last second, and a round's samples up to 3 s. A new flood fills neither, and each by a different part.
+
+| Fault | Correction |
+|---|---|
+| A limited link's count still included the time before the flood, while the other links' samples did not | In a watch's first second, the probe also reports the rate since its start. The flood began before its alert |
+| A count was multiplied by 3 s, of which the flood had lasted 0.3 | It replaces the samples of a new watch only if it is twice those of the last second |
+| An entry that was found later got its count, beside means that the time before the flood had diluted | It gets the ratio of the counts |
+| Inbound samples lack an unprobed link's packets | They are partial, so counts supply the other entries |
+
+The 14 listed `L1` schedules failed in 21 of 42 runs with three timings each, and in 11 after the first three corrections. The two builds also differed in other
+changes. Shortening the window of `offered_pps` itself was rejected, because the rate test would read a burst of 0.2 s as a rate.
+
+| Still failing | Cause |
+|---|---|
+| `varied` 251106423 | The first round has inbound samples only, and the other entry's count does not show the flood yet |
+| `overrides` 850100143, 850100467 | Probably: the rule of an earlier incident has hidden a part of the sampled 3 s |
+| `varied` 231106484, 850100479 | Fail in one timing of three; not traced |
+
 ## What remains
 
 - A first round that lacks one of the victim's links shows shares of the rest only.
-- In a flood's first two seconds, limited links have lagging counts, so a small entry's share can be 1.7 times too high.
 - A packet that leaves the victim's member and returns is sampled twice, which doubles its weight.
 - Copies of a few packets that enter unprobed and also elsewhere cannot be attributed, and can get a transit link limited.
 - Link samples prove at most about 500 pps. An outbound entry with a higher ceiling, behind a limited reentry and without

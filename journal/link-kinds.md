@@ -28,6 +28,10 @@ The port's count includes the members' transit, so its entry is judged like a fa
 While the sending member is silent, its flood is an entry at the port. A boundary would be more exact, but then one silent member of
 the IXP would leave every non-member's flood to the fallback, which is off by default.
 
+That limit at first lasted for the usual 60 s after the member had limited the flood itself, and cost the other peers' clients every first SYN.
+It now ends after 14 s if the members' outbound ports account for three quarters of the fall of its count, and the port has shown no flood since.
+A non-member's small flood that pauses at that time is limited anew at its next pulse. I first looked for the member's flood among the port's samples, but two limits in series leave none.
+
 ## A shared port that is declared `member`
 
 The match was discarded, because the peer denies it. It is now an entry if the sample has no other one, the peer matched nowhere, and the

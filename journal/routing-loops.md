@@ -16,17 +16,24 @@ An inbound match on a customer link of the victim's member is a *return* if it f
 | It also arrived on another link, and returns on the link that delivered it | Return | It needs no second entry |
 | It returns on a second link, and every exit of the member is observed | Return | A detour needs a further exit |
 | The same while an exit is unobserved | Return if the TTL or the counts show it | Both a loop and a detour fit the matches |
-| It arrived nowhere else, and the member has an unobserved way in | Entry | It may also have started at the customer |
+| It arrived nowhere else, and the member has an unobserved way in | Return if the TTL shows it | It may also have started at the customer |
 
 A TTL never rises, and the member's routers lower it. A link that feeds the delivery therefore has a higher mean TTL than the delivery,
-and a return does not. The means compare only if 90% of the delivered samples also return. Counts help otherwise: only a loop delivers
-more packets than arrive.
+and a return does not. The means compare only if 90% of the delivered samples are the loop's. Counts help otherwise: only a loop delivers
+more packets than arrive, and returns cannot outnumber deliveries. Without exact counts, which take 1 s, the samples name nothing.
 
 An error toward "return" is bounded. The other entry, or the outbound link, still carries every packet of the flood and is limited.
 An error toward "entry" limits only what the customer sends to the victim's own addresses.
 
-A flood from an unprobed link that loops is therefore limited on the customer's inbound link. Two attempts compared the TTLs there. In the first, the
-member refused the outbound order, because every sample had an inbound match. In the second, the limit changed both means and the other direction was named too.
+The victim's replies to forged sources in its own prefix start on its link, so packets that may be such replies keep that entry.
+A flood of SYNs never is one.
+
+A first attempt compared the TTLs too, and failed because the member refused the outbound order: every sample had an inbound match.
+The member now ignores an inbound match on the ordered customer link itself. That protects no transit, since such a packet entered at
+this member in either case.
+
+A second attempt also compared the means behind the limit. One direction then has 40 pps, and both were named within 10 s, probably because its
+mean is noisy. Where the two counts differ by half, they now decide alone.
 
 The order in a query leaves out the customer links of the victim's member, which costs their floods one local round trip.
 
@@ -34,7 +41,7 @@ The order in a query leaves out the customer links of the victim's member, which
 
 Shares and rates scale the passes down to the entry's count. An unprobed entry has no count. Its 500 pps with 11 passes each have the
 same counts, mean TTLs and matches as 5,500 pps with 11 different TTLs that each return once. Only a packet that is sampled twice differs, and
-at production rates none is. The rate then counts every pass.
+at production rates none is. The rate is therefore marked as a lower bound, for 128 passes; it was 11 times too high.
 
 ## Entries that cannot be ordered
 
