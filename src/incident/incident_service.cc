@@ -169,15 +169,20 @@ void IncidentService::reply_to_change(const Result<>& result, const std::string&
     on_done(store_.find_incident(id).and_then(
         [&](const IncidentRecord* incident) -> Result<IncidentChange> {
           IncidentView view = build_incident_view(store_, supervisor_, *incident, false);
-          if (durability && !view.is_closing)
-            return IncidentChange{std::move(view), false, durability->copy_count,
-                                  durability->outcome};
-          return make_error(ErrorCode::kUnavailable,
-                            "{} incident {} {}, but this replica could not store {}: {}",
-                            view.is_closing ? "the limits of" : "the change of", incident->id,
-                            view.is_closing ? "are being withdrawn" : "is applied",
-                            view.is_closing ? "the close" : "it",
-                            durability ? "its disk is behind" : durability.error().message);
+          if (view.is_closing) {
+            return make_error(ErrorCode::kUnavailable,
+                              "the limits of incident {} are being withdrawn, but this replica "
+                              "could not store the close: {}",
+                              incident->id,
+                              durability ? "its disk is behind" : durability.error().message);
+          }
+          if (!durability) {
+            return make_error(durability.error().code,
+                              "the change of incident {} is applied, but not stored here: {}",
+                              incident->id, durability.error().message);
+          }
+          return IncidentChange{std::move(view), false, durability->copy_count,
+                                durability->outcome};
         }));
   });
 }

@@ -172,8 +172,10 @@ def test_disk_faults_discard_the_expected_data(start_lab, action):
     assert is_process_alive(restarted.pid) and restarted.pid != original.pid
     keeps_unsynced_data = unsynced_file.exists() and unsynced_file.read_text() == "content"
     assert keeps_unsynced_data == (action == "kill")
-    keeps_incident = bool(restarted.get("/v1/incidents")["incidents"])
-    assert keeps_incident == (action in ("kill", "power_loss"))
+    keeps_audit_log = bool(restarted.get("/v1/audit?action=incident_opened")["records"])
+    assert keeps_audit_log == (action in ("kill", "power_loss"))
+    # The enforcer has a copy of the incident.
+    wait_until(lambda: restarted.get("/v1/incidents")["incidents"])
 
 
 def test_slow_process_is_stopped_and_continued_repeatedly(start_lab):
