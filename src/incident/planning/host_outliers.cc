@@ -4,6 +4,7 @@
 
 #include "catalog/alert_aggregation.h"
 #include "common/protocol_limits.h"
+#include "incident/planning/profile_error.h"
 
 namespace bifrost {
 namespace {
@@ -100,12 +101,20 @@ TrafficByHost HostOutlierFinder::measure_excess_rates(const Input& input,
       ++hosts[*destination].sample_count;
     }
   }
+  // The sampling error is that of the whole rate, not only of its excess.
+  for (auto& [destination, traffic] : hosts) traffic.weight = traffic.get_min_weight();
+  HostTraffic profile;
   for (const ObservedPacket& packet : input.normal.packets) {
     const Prefix* destination = find_host(input.destinations, packet.input);
     if (destination != nullptr && !packet.is_provisional && packet.fits(input.settings.filter)) {
       hosts[*destination].weight -= kMaxNormalRateFactor * packet.weight_pps;
+      profile.add_sample(packet.weight_pps);
     }
   }
+  // Each round tests every host, so one of them would often lack its packets in the profile.
+  const double error_pps =
+      kProfileErrorPacketCount * profile.weight / std::max<double>(1, profile.sample_count);
+  for (auto& [destination, traffic] : hosts) traffic.weight -= kMaxNormalRateFactor * error_pps;
   return hosts;
 }
 

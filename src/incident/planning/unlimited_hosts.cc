@@ -4,6 +4,7 @@
 
 #include "catalog/alert_aggregation.h"
 #include "common/protocol_limits.h"
+#include "incident/planning/profile_error.h"
 
 namespace bifrost {
 namespace {
@@ -13,8 +14,6 @@ constexpr Duration kReactionTime = 4s;
 constexpr Duration kAveragingDuration = 35s;
 // With this many samples per sampled host, about 80% of the flooded hosts have one.
 constexpr size_t kMinMeanSampleCount = 2;
-// The profile is a sample too, and may lack this many packets of a host by chance.
-constexpr double kProfileErrorPacketCount = 2;
 // Sampling errors raise a ceiling as if each host had about this much normal traffic.
 constexpr double kIdleHostPps = 2;
 
