@@ -60,6 +60,8 @@ The first version was measured earlier, when 3ceab89 gave about 3% less. In one 
   tests eight or sixteen protocols at once. A group with ICMP parses its errors twice.
 - Boost's flat map cannot prefetch. An own table at first gained little, because GCC removed the calls of functions that only prefetch.
 
+`bifrost-bench probe` at 2 Mpps without own hosts' flows, one run each: 0.59 cores and 124 MiB before, 0.59 and 123 after.
+
 ## Rates of links
 
 Links count by filter, and a filter cannot express a label. A rule drops both kinds of packets alike, so the samples' unproven fraction on
@@ -70,6 +72,9 @@ usual traffic into a surplus.
 
 A steady transfer still hid an ACK flood after this. "Length 20" matched under 15% of the normal packets, because the transfer was most of
 them, and that signature then needed 8 times the clients' rate. Such a signature is now rejected.
+
+Two errors showed only in `bifrost-bench victims`. A connection's data counted as repeats of its SYN-ACK, which got a NAT's crowd limited.
+And a failed probe of the victim's link kept the other probes' flows from counting, which got all six links of a web crowd limited.
 
 ## SYNs
 

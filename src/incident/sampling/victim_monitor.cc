@@ -278,6 +278,8 @@ void VictimMonitor::send_requests(const std::vector<SamplingPoint>& points,
         result && point.second == wire::DIRECTION_IN && rules != request_.inbound_rules.end()) {
       remove_limited_traffic(rules->second, *result);
     }
+    // A failed probe counts as none, so the other probes' flows stand in for its own.
+    if (!result) flow_reports_[point.first].clear();
     if (result && result->has_handshakes())
       flow_reports_[point.first].assign(result->flows().begin(), result->flows().end());
     survey->add_response(point, std::move(result));

@@ -483,6 +483,18 @@ TEST_F(OwnRequestTest, DownloadsOfAnyNumberAreNoFlood) {
   expect_limits_throughout({}, 5s);
 }
 
+TEST_F(OwnRequestTest, OtherProbesProveATransferWhileTheVictimsProbeIsDown) {
+  add_flow(kFromB, 20).spec.vector = wire::VECTOR_ICMP;
+  start_alliance();
+  add_transfer(1000);
+  open_incident_for(wire::VECTOR_ANY);
+  run_for(3s);
+  kill_probe("a-victim@a");
+  expect_limits_throughout({}, 15s);
+  start_probe("a-victim@a");
+  expect_limits_throughout({}, 15s);
+}
+
 // The victim sends only on a second link. The parameter says whether it has TCP connections there.
 class AsymmetricRouteTest : public OwnRequestTest, public testing::WithParamInterface<bool> {};
 
