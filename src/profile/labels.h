@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "common/clock.h"
-#include "packet/filter_inclusion.h"
+#include "packet/filter_algebra.h"
 #include "profile/observed_packet.h"
 
 namespace bifrost {

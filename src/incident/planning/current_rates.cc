@@ -1,6 +1,7 @@
 #include "incident/planning/current_rates.h"
 
 #include "evidence/routing_loops.h"
+#include "packet/filter_algebra.h"
 
 namespace bifrost {
 namespace {
@@ -64,7 +65,7 @@ double subtract_transit(const RateSources& sources, const DirectedLink& link,
   double transit_pps = 0;
   // The samples lack what a rule drops, which is like what it passes.
   for (const auto& [key, lease] : sources.leases.find_link_leases(link)) {
-    if (!may_overlap(filter, key.rule)) continue;
+    if (!intersects_as_wider(filter, key.rule)) continue;
     const double dropped_pps = std::min(passed_pps, estimate_lease_drops(lease));
     passed_pps -= dropped_pps;
     transit_pps += dropped_pps * measure_transit_fraction(window, link, key.rule);

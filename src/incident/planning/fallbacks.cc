@@ -14,7 +14,7 @@ bool has_related_lease(const PlanInput& input, Asn asn, const TrafficFilter& rul
   const LeaseSet::Leases& leases = input.leases.get_leases();
   for (auto lease = leases.lower_bound({.link = {.asn = asn}});
        lease != leases.end() && lease->first.link.asn == asn; ++lease) {
-    if (predicate(lease->second) && may_share_vector(lease->first.rule, rule)) return true;
+    if (predicate(lease->second) && intersects_by_vector(lease->first.rule, rule)) return true;
   }
   return false;
 }
@@ -35,7 +35,7 @@ bool needs_fallback(const PlanInput& input, const Verdicts& verdicts,
   const auto floods = verdicts.boundary_floods.find({adjacent.upstream_asn, adjacent.key.link.asn});
   return floods != verdicts.boundary_floods.end() &&
          std::ranges::any_of(floods->second, [&](const TrafficFilter& flood) {
-           return may_share_vector(flood, rule);
+           return intersects_by_vector(flood, rule);
          });
 }
 
@@ -103,7 +103,7 @@ void record_boundary_flood(const LeaseIndex& lease_index, Verdicts& verdicts,
   const TrafficFilter& filter = stream.found_groups[group_index].filter;
   double passed_pps = 0;
   for (const auto& [key, lease] : lease_index.uncounted_leases) {
-    if (may_share_vector(key.rule, filter))
+    if (intersects_by_vector(key.rule, filter))
       passed_pps += std::max(lease.get_total_pps(), lease.status->limit().rate_pps());
   }
   if (entry.traffic[group_index].get_rate_pps() <= kMinEvasionFactor * passed_pps) return;
