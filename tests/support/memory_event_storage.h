@@ -20,6 +20,7 @@ class MemoryEventStorage final : public EventStorage {
 
   Result<std::vector<wire::Register>> read_registers() override {
     std::vector<wire::Register> entries;
+    entries.reserve(registers.size());
     for (const auto& [key, entry] : registers) entries.push_back(entry);
     return entries;
   }

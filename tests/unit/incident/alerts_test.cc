@@ -288,8 +288,9 @@ TEST_F(DelayedRequestTest, CopiesOfOneChangeAreIdempotentAtEveryReplica) {
 
 TEST_F(DelayedRequestTest, CloseDoesNotEndLaterAlert) {
   ASSERT_TRUE(submit_alert(make_alert()));
-  const Result<IncidentChange> change = wait_for_change(
-      [&](auto on_done) { get_service(1).close_incident(id_, "test", on_done, get_version()); });
+  const Result<IncidentChange> change = wait_for_change([&](const auto& on_done) {
+    get_service(1).close_incident(id_, "test", on_done, get_version());
+  });
   EXPECT_EQ(change.error().code, ErrorCode::kConflict);
   EXPECT_TRUE(get_view().is_open());
 }
@@ -376,8 +377,9 @@ class WebhookRateTest : public IncidentTest {
   }
 
   IncidentView reset_rate() {
-    return wait_for_change(
-               [&](auto on_done) { get_service().reset_tolerated_rate(id_, "test", on_done); })
+    return wait_for_change([&](const auto& on_done) {
+             get_service().reset_tolerated_rate(id_, "test", on_done);
+           })
         ->incident;
   }
 };
