@@ -56,7 +56,7 @@ move incidents back and forth on an overloaded machine.
 ## Two snapshots cannot be detected
 
 The requester is a third witness: its orders name the latest revocation that it was told of, and an enforcer that lacks it holds
-that requester's new leases. A requester that lies delays only its own limits. Without that witness no fix exists.
+that requester's new leases. A requester that lies delays only its own limits. Without that witness, a fix costs availability.
 
 Let the enforcer E and manager A be restored from snapshots taken before a revocation, while manager B, which has it, is down, and
 let the requester not report it. Compare a history without the revocation, in which E and A lost power at the time of the snapshots
@@ -64,6 +64,7 @@ and B is down. Every disk that runs and every message is the same in both, so E 
 lease, or one reboot of a router during one manager's outage would stop all limits. So they grant it in the first. Majority
 confirmation does not help, because two of three disks are old. The revocation returns with B
 (`SnapshotTest.RevocationThatTheRequesterLacksReturnsWithTheThirdNode`), and until then neither node confirms a change.
+Both nodes know that they have not caught up, so they could hold new leases for approval instead. This is a trade-off, not a proof.
 
 ## Restores and saved rulesets
 
