@@ -1,17 +1,16 @@
 #include "lease/order_service.h"
 
 #include <algorithm>
-#include <ranges>
 #include <set>
 
 #include "common/fault_counter.h"
-#include "common/metrics.h"
 #include "common/protocol_limits.h"
 #include "lease/collect_results.h"
 #include "lease/enforcer_pool.h"
-#include "lease/evidence_checker.h"
 #include "lease/lease_audit.h"
-#include "lease/limit_checks.h"
+#include "lease/lease_auditor.h"
+#include "lease/limit_handler.h"
+#include "lease/order_decoding.h"
 #include "lease/policy_enforcement.h"
 #include "lease/shared_prefixes.h"
 
@@ -20,52 +19,10 @@ namespace {
 
 constexpr size_t kMaxWaitingOrderCount = 1024;
 constexpr size_t kMaxEndedLeaseCount = 1000;
-constexpr size_t kMaxUndecidedMergedIdCount = 64;
 constexpr Duration kCatchUpPollInterval = 20ms;
 constexpr Duration kCatchUpTimeout = 500ms;
 constexpr Duration kBusyRetryDelay = 500ms;
-constexpr Duration kLostLeaseAuditInterval = 5s;
-// Leaves an answered grant's record to the replica that received the order.
-constexpr Duration kUnansweredGrantAuditDelay = 1s;
 constexpr Duration kMovedLeaseOrderWindow = 5s;
-
-using CommandResult = EnforcerPool::CommandResult;
-
-wire::Refusal get_refusal(const Error& enforcer_error) {
-  if (enforcer_error.code == ErrorCode::kTimeout) return wire::REFUSAL_STALE_NONCE;
-  return enforcer_error.code == ErrorCode::kBusy ? wire::REFUSAL_BUSY : wire::REFUSAL_UNAVAILABLE;
-}
-
-Result<> validate_order(const wire::Order& order, Asn local_asn) {
-  BIFROST_TRY(validate_name(order.incident_id()));
-  const bool is_broadcast = order.target_asn() == 0 && order.close_incident();
-  if (order.target_asn() != local_asn.value && !is_broadcast) {
-    return make_input_error("the order is for {}, not {}", Asn{order.target_asn()}, local_asn);
-  }
-  if (order.nonce().size() > kMaxNonceSize) {
-    return make_input_error("the nonce exceeds {} bytes", kMaxNonceSize);
-  }
-  if (order.merged_incident_ids_size() > kMaxMergedIncidentIdCount) {
-    return make_input_error("merged_incident_ids has over {} entries", kMaxMergedIncidentIdCount);
-  }
-  for (const std::string& id : order.merged_incident_ids()) BIFROST_TRY(validate_name(id));
-  if (order.has_operator_close()) BIFROST_TRY(from_wire(order.operator_close().filter()));
-  if (order.has_latest_alert()) BIFROST_TRY(from_wire(order.latest_alert().filter()));
-  BIFROST_TRY(decode_source_networks(order.verified_sources()));
-  for (const std::string& lease_id : order.withdrawn_lease_ids()) {
-    BIFROST_TRY(validate_name(lease_id));
-  }
-  for (const wire::LimitOrder& limit : order.limits()) {
-    if (limit.replaceable_lease_ids_size() > kMaxReplaceableLeaseCount) {
-      return make_input_error("replaceable_lease_ids has over {} entries",
-                              kMaxReplaceableLeaseCount);
-    }
-    for (const std::string& lease_id : limit.replaceable_lease_ids()) {
-      BIFROST_TRY(validate_name(lease_id));
-    }
-  }
-  return {};
-}
 
 wire::Answer make_busy_answer() {
   wire::Answer answer;
@@ -84,15 +41,17 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
       roster_(roster),
       links_(probes.get_links()),
       policy_(std::move(policy)),
-      evidence_(std::make_unique<EvidenceChecker>(loop, probes)),
       audit_(std::make_unique<LeaseAudit>(loop, event_log)),
       merges_(loop, event_log),
-      redundant_grants_(event_log),
-      audit_timer_(loop.schedule(kLostLeaseAuditInterval, [this] { audit_lost_leases(); })) {
+      redundant_grants_(event_log) {
   enforcers_ = std::make_unique<EnforcerPool>(
       loop, transport, links_,
       EnforcerPool::Callbacks{
-          .on_change = std::bind_front(&OrderService::handle_lease_change, this),
+          .on_change =
+              [this](const wire::LeaseStatus& status, bool is_auditor) {
+                limits_->complete_move(status);
+                auditor_->handle_lease_change(status, is_auditor);
+              },
           .on_connected =
               [this] {
                 enforcer_connection_time_ = loop_.now();
@@ -104,6 +63,17 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
           .get_replica_count = [this] { return get_replica_count(); },
           .get_history = [this] { return get_history(); }});
   enforcers_->set_hold_duration(policy_.revocation_hold);
+  auditor_ = std::make_unique<LeaseAuditor>(loop, event_log, *audit_, *enforcers_);
+  limits_ = std::make_unique<LimitHandler>(
+      LimitHandler::Dependencies{.loop = loop,
+                                 .local_asn = local_asn_,
+                                 .roster = roster,
+                                 .probes = probes,
+                                 .policy = policy_,
+                                 .enforcers = *enforcers_,
+                                 .audit = *audit_,
+                                 .auditor = *auditor_,
+                                 .get_replica_count = [this] { return get_replica_count(); }});
   decisions_ = std::make_unique<DecisionService>(
       loop, event_log, registers, *enforcers_, *audit_, merges_, policy_,
       [this] { return get_replica_count(); },
@@ -116,29 +86,6 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
 }
 
 OrderService::~OrderService() = default;
-
-void OrderService::handle_lease_change(const wire::LeaseStatus& status, bool is_auditor) {
-  const std::string& id = status.lease_id();
-  if (moving_lease_ids_.contains(id) && (enforcers_->list_previous_holders(id).empty() ||
-                                         terminate_moved_lease(*enforcers_, *from_wire(status)))) {
-    moving_lease_ids_.erase(id);
-  }
-  if (is_live(status.state())) {
-    if (!is_auditor) return;
-    audit_rule_change(status);
-    return expect_grant_record(status);
-  }
-  const auto remaining = enforcers_->find_live_lease(id);  // At another enforcer, after a move.
-  if (!is_auditor) {
-    if (!remaining) unaudited_ends_[id] = status;
-    return;
-  }
-  audit_lease_end(status);
-  if (remaining && status.state() != wire::LEASE_STATE_REVOKED &&
-      status.state() != wire::LEASE_STATE_WITHDRAWN) {
-    audit_->record_outcome(*remaining);
-  }
-}
 
 void OrderService::handle_order(const IncomingRequest& request, ReplyFunction reply) {
   const wire::Order& order = request.request->order();
@@ -174,136 +121,35 @@ void OrderService::process_order(const IncomingRequest& request, ReplyFunction r
   // Withdrawals run first, so that the limits that replace them fit the rule capacity.
   const wire::Order& order = request.request->order();
   const size_t withdrawal_count = order.withdrawn_lease_ids_size();
-  const std::vector<Result<Lease>> ordered_leases = create_ordered_leases(request);
+  const std::vector<Result<Lease>> ordered_leases =
+      create_ordered_leases(order, request.origin, *enforcers_);
   collect_results<wire::LeaseStatus>(
       withdrawal_count + order.limits_size(),
-      [&](size_t index, const StatusCallback& on_done) {
+      [&](size_t index, const LimitHandler::StatusCallback& on_done) {
         if (index < withdrawal_count) {
-          return withdraw_lease(request, order.withdrawn_lease_ids(index), on_done);
+          return limits_->withdraw_lease(request, order.withdrawn_lease_ids(index), on_done);
         }
         const Result<Lease>& lease = ordered_leases[index - withdrawal_count];
-        handle_limit(request, order.limits(index - withdrawal_count), lease,
-                     [this, on_done, lease](wire::LeaseStatus status) {
-                       record_outcome(
-                           status, lease ? lease->merged_incident_ids : std::vector<std::string>());
-                       if (lease && status.state() != wire::LEASE_STATE_REFUSED) {
-                         record_merges(*lease);
-                         describe_revocation(*lease, status);
-                       }
-                       if (status.state() == wire::LEASE_STATE_REVOKED)
-                         add_final_drop_count(status);
-                       on_done(std::move(status));
-                     });
+        limits_->handle_limit(request, order.limits(index - withdrawal_count), lease,
+                              [this, on_done, lease](wire::LeaseStatus status) {
+                                auditor_->record_outcome(status, lease
+                                                                     ? lease->merged_incident_ids
+                                                                     : std::vector<std::string>());
+                                if (lease && status.state() != wire::LEASE_STATE_REFUSED) {
+                                  record_merges(*lease);
+                                  describe_revocation(*lease, status);
+                                }
+                                if (status.state() == wire::LEASE_STATE_REVOKED) {
+                                  auditor_->add_final_drop_count(status);
+                                }
+                                on_done(std::move(status));
+                              });
       },
       [this, origin = request.origin, withdrawal_count,
        reply = std::move(reply)](std::vector<wire::LeaseStatus> leases) {
         std::rotate(leases.begin(), leases.begin() + withdrawal_count, leases.end());
         reply(build_answer(origin, std::move(leases)));
       });
-}
-
-void OrderService::handle_limit(const IncomingRequest& request, const wire::LimitOrder& limit,
-                                const Result<Lease>& lease, const StatusCallback& on_done) {
-  const wire::Order& order = request.request->order();
-  if (!lease) return on_done(make_refusal("", wire::REFUSAL_INVALID, lease.error().message));
-  const auto roster = roster_.get();
-  auto final_status =
-      check_limit(*lease, *roster, links_, policy_, request.request->roster_version());
-  if (const auto live = final_status ? enforcers_->find_live_lease(lease->id) : std::nullopt) {
-    final_status->set_expires_in_ms(live->expires_in_ms());
-  }
-  if (!final_status) final_status = get_final_status(*lease, enforcers_->get_verdict(*lease));
-  if (!final_status) final_status = check_support(*lease, get_link_enforcer(lease->match.link));
-  if (final_status) return on_done(std::move(*final_status));
-
-  if (audit_->is_over_grant_quota(request.origin)) {
-    const auto existing = enforcers_->find_live_lease(lease->id);
-    if (!existing || !has_rule(existing->state())) {
-      return on_done(make_refusal(*lease, wire::REFUSAL_BUSY,
-                                  "the requester has used its quota of new leases"));
-    }
-  }
-
-  const std::string enforcer = enforcers_->find_enforcer("", lease->match.link.value);
-  const bool is_renewal = enforcers_->find_live_lease(lease->id, enforcer).has_value();
-  const std::string nonce = is_renewal && order.nonce_age_ms() > 0
-                                ? enforcers_->advance_nonce(enforcer, request.origin, order.nonce(),
-                                                            1ms * order.nonce_age_ms())
-                                : order.nonce();
-  // The enforcer checks again; this check keeps a replay from using the evaluation budget.
-  if (const auto result = enforcers_->check_nonce(enforcer, request.origin, nonce); !result) {
-    return on_done(make_refusal(*lease, get_refusal(result.error()), result.error().message));
-  }
-
-  if (!enforcers_->list_previous_holders(lease->id).empty()) moving_lease_ids_.insert(lease->id);
-
-  wire::LeaseCommand command;
-  command.mutable_grant()->set_nonce(nonce);
-  command.mutable_grant()->set_lifetime_ms(limit.lifetime_ms());
-  command.mutable_grant()->set_revocation_id(order.revocation_id());
-  *command.mutable_grant()->mutable_replaceable_lease_ids() = limit.replaceable_lease_ids();
-  if (order.has_verified_sources() && lease->classes) {
-    *command.mutable_grant()->mutable_verified_sources() = order.verified_sources();
-  }
-  if (order.has_latest_alert()) {
-    *command.mutable_grant()->mutable_latest_alert() =
-        translate_time(order.latest_alert(), request.reference, TimeBound::kUpper);
-  }
-  if (const auto predecessor = is_renewal ? std::nullopt : find_predecessor(*lease)) {
-    Lease confirmed = *lease;
-    confirmed.evidence = predecessor->evidence;
-    command.mutable_grant()->set_has_evidence(true);
-    command.mutable_grant()->add_replaceable_lease_ids(predecessor->id);
-    return grant_lease(confirmed, std::move(command), on_done);
-  }
-  if (limit.evidence().ages_ms().empty() || is_renewal) {
-    return grant_lease(*lease, std::move(command), on_done);
-  }
-  if (auto refusal = check_new_limit(*lease, links_, policy_);
-      refusal && !audit_->was_recently_live(lease->id)) {
-    return on_done(std::move(*refusal));
-  }
-  // A burst of orders that cannot succeed must not use up the evaluations.
-  if (order.withdrawn_lease_ids().empty() && limit.replaceable_lease_ids().empty() &&
-      lacks_rule_capacity(*lease)) {
-    return on_done(make_refusal(*lease, wire::REFUSAL_CAPACITY, "all rules are in use"));
-  }
-  command.mutable_grant()->set_has_evidence(true);
-  evidence_->check_evidence(*lease, limit.evidence(), request.reference, get_replica_count(),
-                            [this, command, on_done](const auto& confirmed) {
-                              if (!confirmed) return on_done(confirmed.error());
-                              grant_lease(*confirmed, command, on_done);
-                            });
-}
-
-// A decision can follow before the next order, and it then names the incident of a live lease.
-std::vector<std::string> OrderService::select_merged_ids(const IncomingRequest& request) const {
-  const auto& ordered_ids = request.request->order().merged_incident_ids();
-  std::vector<std::string> ids(ordered_ids.begin(), ordered_ids.end());
-  if (ids.size() > kMaxUndecidedMergedIdCount) {
-    const std::set<std::string_view> live_ids = enforcers_->list_live_incident_ids(request.origin);
-    std::ranges::partition(ids, [&](const std::string& id) { return live_ids.contains(id); });
-    ids.resize(kMaxUndecidedMergedIdCount);
-    std::ranges::move(
-        enforcers_->get_decisions().select_decided_incidents(request.origin, ordered_ids),
-        std::back_inserter(ids));
-  }
-  std::ranges::sort(ids);
-  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
-  return ids;
-}
-
-std::vector<Result<Lease>> OrderService::create_ordered_leases(
-    const IncomingRequest& request) const {
-  const wire::Order& order = request.request->order();
-  const std::vector<std::string> merged_ids = select_merged_ids(request);
-  std::vector<Result<Lease>> leases;
-  for (const wire::LimitOrder& limit : order.limits()) {
-    Result<Lease>& lease = leases.emplace_back(
-        create_lease(request.origin, order.incident_id(), get_ordered_limit(limit)));
-    if (lease) lease->merged_incident_ids = merged_ids;
-  }
-  return leases;
 }
 
 // An incident without a lease or a decision lists the identifier of `lease` in its own first order.
@@ -342,20 +188,6 @@ void OrderService::complete_restored_leases() {
   }
 }
 
-// Returns a live lease whose evidence holds for `lease`: itself at its link's previous enforcer, or
-// one with fewer exemptions.
-std::optional<Lease> OrderService::find_predecessor(const Lease& lease) const {
-  if (const auto moved = enforcers_->find_live_lease(lease.id)) return *from_wire(*moved);
-  if (lease.match.filter.pattern.excluded_sources.empty()) return std::nullopt;
-  const auto leases = enforcers_->list_leases([&](const Lease& other, wire::LeaseState state) {
-    return is_live(state) && other.requester == lease.requester &&
-           has_incident_id(lease, other.incident_id) && other.match.link == lease.match.link &&
-           other.match.direction == lease.match.direction &&
-           adds_only_exemptions(other.match.filter, lease.match.filter);
-  });
-  return leases.empty() ? std::nullopt : std::optional(*from_wire(leases.front()));
-}
-
 // A requester orders a lease at once if a report omits it. The omission is temporary, because a
 // requester withdraws only the leases that it knows.
 bool OrderService::needs_order_after_move(const Lease& lease) const {
@@ -365,118 +197,6 @@ bool OrderService::needs_order_after_move(const Lease& lease) const {
   }
   const EnforcerView enforcer = get_link_enforcer(lease.match.link);
   return enforcer.is_connected && !enforcers_->find_live_lease(lease.id, enforcer.name);
-}
-
-// A rule that precedes an upgrade, or another member's listing of its prefix, stays in force.
-wire::PolicyMode OrderService::select_mode(const Lease& lease) const {
-  if (const auto live = enforcers_->find_live_lease(lease.id); live && has_rule(live->state())) {
-    return policy_.get_requester_policy(lease.requester).mode;
-  }
-  return select_policy_mode(policy_, *roster_.get(), local_asn_, lease.requester,
-                            lease.match.filter.destination);
-}
-
-bool OrderService::lacks_rule_capacity(const Lease& lease) const {
-  EnforcerView enforcer = get_link_enforcer(lease.match.link);
-  const auto may_share_rule = [&](const Lease& other, wire::LeaseState state) {
-    return has_rule(state) && other.match.filter.destination == lease.match.filter.destination;
-  };
-  const uint32_t own_count = enforcer.requester_rule_counts[lease.requester];
-  const bool may_preempt =
-      std::ranges::max(enforcer.requester_rule_counts | std::views::values) > own_count + 1;
-  return enforcer.rule_count >= enforcer.max_rule_count && !may_preempt &&
-         select_mode(lease) == wire::POLICY_MODE_AUTOMATIC &&
-         enforcers_->list_leases(may_share_rule).empty();
-}
-
-void OrderService::grant_lease(const Lease& lease, wire::LeaseCommand command,
-                               StatusCallback on_done) {
-  // The policy or the roster may have changed during the evidence check.
-  if (auto refusal = check_limit(lease, *roster_.get(), links_, policy_)) {
-    return on_done(std::move(*refusal));
-  }
-  const RequesterPolicy& policy = policy_.get_requester_policy(lease.requester);
-  wire::LeaseCommand::Grant& grant = *command.mutable_grant();
-  *grant.mutable_lease() = to_wire(lease, wire::LEASE_STATE_PENDING);
-  if (lease.bit_rate) {
-    // A bit rate must not undercut the policy's lowest packet rate.
-    constexpr double kFullPacketSize = 1500;
-    grant.mutable_lease()->mutable_limit()->set_rate_bps(
-        std::max(lease.bit_rate->bps, policy.min_rate.pps * kFullPacketSize * kBitsPerByte));
-  }
-  if (lease.rate < policy.min_rate) {
-    grant.mutable_lease()->mutable_limit()->set_rate_pps(policy.min_rate.pps);
-    grant.set_requested_pps(lease.rate.pps);
-  }
-  grant.mutable_merged_incident_ids()->Assign(lease.merged_incident_ids.begin(),
-                                              lease.merged_incident_ids.end());
-  grant.set_mode(select_mode(lease));
-  grant.set_max_requester_rules(policy.max_rules);
-  const bool was_recorded =
-      has_grant_record(lease.id) && enforcers_->list_previous_holders(lease.id).empty();
-  wire::LeaseStatus previous;  // The new rule erases the final count of the previous one.
-  previous.set_lease_id(lease.id);
-  previous.set_state(wire::LEASE_STATE_EXPIRED);
-  enforcers_->add_final_drop_count(previous);
-  enforcers_->send_command(
-      enforcers_->find_enforcer("", lease.match.link.value), std::move(command),
-      [this, lease, was_recorded, drop_count = previous.dropped_packet_count(),
-       on_done = std::move(on_done)](const CommandResult& result) {
-        if (!result) unanswered_grant_time_ = loop_.now();
-        if (result && result->is_new_lease() && was_recorded) {
-          audit_previous_lease_end(lease, drop_count);
-        }
-        on_done(result ? result->lease()
-                       : make_refusal(lease, get_refusal(result.error()), result.error().message));
-      });
-}
-
-void OrderService::record_outcome(const wire::LeaseStatus& status,
-                                  const std::vector<std::string>& merged_ids) {
-  get_counter("ordered_limits_total", "Limits that other members ordered or renewed here",
-              {{"state", to_string(status.state())}, {"refusal", to_string(status.refusal())}})
-      .Increment();
-  const bool is_transient = status.refusal() == wire::REFUSAL_STALE_NONCE ||
-                            status.refusal() == wire::REFUSAL_UNAVAILABLE ||
-                            status.refusal() == wire::REFUSAL_BUSY;
-  const bool is_refused_renewal =
-      status.state() == wire::LEASE_STATE_REFUSED && enforcers_->find_live_lease(status.lease_id());
-  if (!is_transient && !is_refused_renewal) audit_->record_outcome(status, merged_ids);
-}
-
-void OrderService::withdraw_lease(const IncomingRequest& request, const std::string& lease_id,
-                                  StatusCallback on_done) {
-  wire::LeaseCommand command;
-  command.mutable_withdrawal()->set_lease_id(lease_id);
-  command.mutable_withdrawal()->set_requester_asn(request.origin.value);
-  command.mutable_withdrawal()->set_nonce(request.request->order().nonce());
-  // The order for an unknown or moved lease may still be in flight, so every enforcer needs the
-  // tombstone.
-  const std::string holder = enforcers_->find_enforcer(lease_id, "");
-  std::vector<EnforcerView> targets = enforcers_->list_enforcers();
-  if (!holder.empty() && enforcers_->list_previous_holders(lease_id).empty()) {
-    targets = {{.name = holder}};
-  }
-  collect_results<CommandResult>(
-      targets.size(),
-      [&](size_t index, auto on_result) {
-        enforcers_->send_command(targets[index].name, command, std::move(on_result));
-      },
-      [lease_id, on_done = std::move(on_done)](const std::vector<CommandResult>& results) {
-        auto status = make_refusal(lease_id, wire::REFUSAL_INVALID, "the member has no enforcer");
-        for (const CommandResult& result : results) {
-          if (!result) {
-            status = make_refusal(lease_id, get_refusal(result.error()), result.error().message);
-          } else if (!result->is_applied()) {
-            status = make_refusal(lease_id, wire::REFUSAL_UNAVAILABLE,
-                                  "the data plane has not confirmed the removal");
-          } else {
-            status = result->lease();
-          }
-          if (status.state() == wire::LEASE_STATE_REFUSED) break;
-        }
-        on_done(std::move(status));
-      });
 }
 
 // The log may not have another replica's latest revocation yet.
@@ -495,7 +215,7 @@ void OrderService::close_incident(const IncomingRequest& request, const ReplyFun
   auto leases = enforcers_->list_leases([&](const Lease& lease, wire::LeaseState state) {
     return lease.requester == request.origin && lease.incident_id == incident_id && is_live(state);
   });
-  for (const wire::LeaseStatus& status : leases) audit_grant_before_end(status);
+  for (const wire::LeaseStatus& status : leases) auditor_->audit_grant_before_end(status);
   set_final_state(leases, LeaseVerdict::kIncidentClosed);
 
   wire::Decision decision;
@@ -528,7 +248,7 @@ void OrderService::close_incident(const IncomingRequest& request, const ReplyFun
           outcome.leases.push_back(std::move(status));
         }
       }
-      for (wire::LeaseStatus& status : outcome.leases) add_final_drop_count(status);
+      for (wire::LeaseStatus& status : outcome.leases) auditor_->add_final_drop_count(status);
       reply(outcome.is_applied ? build_answer(origin, std::move(outcome.leases))
                                : make_busy_answer());
     });
@@ -540,20 +260,9 @@ void OrderService::describe_revocation(const Lease& lease, wire::LeaseStatus& st
   if (!is_revoked && status.state() != wire::LEASE_STATE_AWAITING_APPROVAL) return;
   status.set_revocation_id(enforcers_->get_decisions().find_revocation_time(lease));
   // In manual mode, the leases of the other parts would wait too.
-  const bool is_automatic = select_mode(lease) == wire::POLICY_MODE_AUTOMATIC;
+  const bool is_automatic = limits_->select_mode(lease) == wire::POLICY_MODE_AUTOMATIC;
   status.set_is_partly_revoked((is_revoked || is_automatic) &&
                                enforcers_->get_decisions().is_partly_revoked(lease, loop_.now()));
-}
-
-// The enforcer reports it with the lease's end, which may precede an inspection.
-void OrderService::add_final_drop_count(wire::LeaseStatus& status) const {
-  const auto end = unaudited_ends_.find(status.lease_id());
-  const wire::LeaseStatus* latest =
-      end != unaudited_ends_.end() ? &end->second : audit_->find_status(status.lease_id());
-  if (latest != nullptr && latest->dropped_packet_count() > status.dropped_packet_count()) {
-    status.set_dropped_packet_count(latest->dropped_packet_count());
-  }
-  enforcers_->add_final_drop_count(status);
 }
 
 wire::Answer OrderService::build_answer(Asn origin, std::vector<wire::LeaseStatus> leases) const {
@@ -663,155 +372,6 @@ void OrderService::terminate_forbidden_leases() {
     return enforcer.is_connected && !enforcer.is_restoring;
   };
   if (std::ranges::all_of(list_enforcers(), has_listed_leases)) replaced_policies_.clear();
-}
-
-// No order accompanies the rule that an approval installs.
-// A decision or a reload gives a live lease its rule, or removes it, without an order.
-void OrderService::audit_rule_change(const wire::LeaseStatus& status) {
-  const wire::LeaseStatus* recorded = audit_->find_status(status.lease_id());
-  if (recorded == nullptr || !is_live(recorded->state())) return;
-  if (has_rule(status.state()) != has_rule(recorded->state()) ||
-      (!has_rule(status.state()) && status.has_dropped_packet_count())) {
-    audit_->record_outcome(status);
-  }
-}
-
-// A replica that was disconnected from the enforcer takes every missing lease for expired.
-void OrderService::audit_lease_end(wire::LeaseStatus status) {
-  if (const auto grant = unrecorded_grants_.extract(status.lease_id())) {
-    audit_grant_before_end(grant.mapped().status);
-  }
-  const wire::LeaseStatus* recorded = audit_->find_status(status.lease_id());
-  const Result<Lease> lease = from_wire(status);
-  if (lease && status.state() == wire::LEASE_STATE_EXPIRED) {
-    if (recorded != nullptr && !is_live(recorded->state())) {
-      if (const auto end = find_undercounted_end(lease->id)) audit_->record_outcome(*end);
-      return;
-    }
-    if (const auto decided = get_final_status(*lease, enforcers_->get_verdict(*lease))) {
-      status.set_state(decided->state());
-      status.set_detail(decided->detail());
-    }
-  }
-  enforcers_->add_final_drop_count(status);
-  audit_->record_outcome(status);
-}
-
-// An order can create a lease again before the end of the previous one with its id is recorded.
-void OrderService::audit_previous_lease_end(const Lease& lease, uint64_t drop_count) {
-  if (!has_grant_record(lease.id)) return;
-  const auto end = unaudited_ends_.extract(lease.id);
-  if (end && !get_link_enforcer(lease.match.link).is_auditor) {
-    return audit_->expect_record(end.mapped());
-  }
-  wire::LeaseStatus status = end ? end.mapped() : make_lost_status(*audit_->find_status(lease.id));
-  // The new rule may continue the count, which only the identifier shows.
-  if (status.drop_counter_id() != 0 && drop_count > status.dropped_packet_count()) {
-    status.set_dropped_packet_count(drop_count);
-  }
-  audit_->record_outcome(status);
-}
-
-// A log that may be stale lacks the records of the other replica's answered grants.
-bool OrderService::may_audit_grants() const {
-  const HistoryState state = event_log_.get_state();
-  return state == HistoryState::kCurrent ||
-         (state == HistoryState::kPossiblyStale && unanswered_grant_time_ &&
-          loop_.now() < *unanswered_grant_time_ + kMaxRuleLifetime);
-}
-
-bool OrderService::has_grant_record(const std::string& lease_id) const {
-  const wire::LeaseStatus* recorded = audit_->find_status(lease_id);
-  return recorded != nullptr && is_live(recorded->state());
-}
-
-// A grant can take effect after its command's timeout, or after its connection has closed.
-void OrderService::expect_grant_record(const wire::LeaseStatus& status) {
-  const std::string& id = status.lease_id();
-  if (has_grant_record(id) || unrecorded_grants_.contains(id)) return;
-  unrecorded_grants_[id] = {
-      status, loop_.schedule(kUnansweredGrantAuditDelay, [this, id] { audit_grant(id); })};
-}
-
-void OrderService::audit_grant(const std::string& lease_id) {
-  const auto grant = unrecorded_grants_.extract(lease_id);
-  const auto status = enforcers_->find_live_lease(lease_id);
-  if (!status || has_grant_record(lease_id) || !may_audit_grants()) return;
-  // The enforcer may not have applied a recorded revocation or close yet.
-  const Result<Lease> lease = from_wire(*status);
-  if (!lease || get_final_status(*lease, enforcers_->get_verdict(*lease))) return;
-  // A disconnected enforcer may have ended the lease.
-  if (get_link_enforcer(lease->match.link).is_connected) audit_->record_outcome(*status);
-}
-
-void OrderService::audit_grant_before_end(const wire::LeaseStatus& status) {
-  if (audit_->find_status(status.lease_id()) == nullptr && may_audit_grants()) {
-    audit_->record_outcome(status);
-  }
-}
-
-// The auditor or the state of its log may have changed since the enforcer reported a lease.
-void OrderService::audit_unanswered_grants() {
-  const std::vector<EnforcerView> enforcers = list_enforcers();
-  if (enforcers.empty() || !enforcers.front().is_auditor) return;
-  const auto lacks_record = [this](const Lease& lease, wire::LeaseState state) {
-    return is_live(state) && audit_->find_status(lease.id) == nullptr;
-  };
-  for (const wire::LeaseStatus& status : enforcers_->list_leases(lacks_record)) {
-    expect_grant_record(status);
-  }
-}
-
-// Returns the record of an end that lacks its final count, with that count.
-std::optional<wire::LeaseStatus> OrderService::find_undercounted_end(
-    const std::string& lease_id) const {
-  const wire::LeaseStatus* recorded = audit_->find_status(lease_id);
-  if (recorded == nullptr) return std::nullopt;
-  // That is a later order's refusal, and not the lease's end.
-  if (recorded->state() == wire::LEASE_STATE_REFUSED && !recorded->has_dropped_packet_count()) {
-    return std::nullopt;
-  }
-  wire::LeaseStatus status = *recorded;
-  enforcers_->add_final_drop_count(status);
-  if (status.dropped_packet_count() == recorded->dropped_packet_count()) return std::nullopt;
-  return status;
-}
-
-std::vector<wire::LeaseStatus> OrderService::list_undercounted_ends() const {
-  std::vector<wire::LeaseStatus> ends;
-  for (const std::string& lease_id : enforcers_->list_lease_ids_with_final_count()) {
-    if (auto end = find_undercounted_end(lease_id)) ends.push_back(std::move(*end));
-  }
-  return ends;
-}
-
-// A lease can end while no manager is connected to its enforcer, or the auditor is about to fail.
-void OrderService::audit_lost_leases() {
-  audit_timer_ = loop_.schedule(kLostLeaseAuditInterval, [this] { audit_lost_leases(); });
-  audit_unanswered_grants();
-  std::vector<wire::LeaseStatus> leases = audit_->list_live_leases();
-  std::erase_if(leases, [this](const wire::LeaseStatus& status) {
-    return enforcers_->find_live_lease(status.lease_id()).has_value();
-  });
-  std::erase_if(unaudited_ends_, [this](const auto& entry) {
-    const wire::LeaseStatus* recorded = audit_->find_status(entry.first);
-    return recorded == nullptr || !is_live(recorded->state()) ||
-           enforcers_->find_live_lease(entry.first);
-  });
-  if (event_log_.get_state() == HistoryState::kCatchingUp) return;
-  if (leases.empty() && list_undercounted_ends().empty()) return;
-  enforcers_->refresh_leases([this, leases](const Result<>& result) {
-    const std::vector<EnforcerView> enforcers = list_enforcers();
-    if (!result || enforcers.empty() || !enforcers.front().is_auditor) return;
-    for (const wire::LeaseStatus& status : leases) {
-      const wire::LeaseStatus* latest = audit_->find_status(status.lease_id());
-      if (latest == nullptr || !is_live(latest->state())) continue;
-      if (enforcers_->find_live_lease(status.lease_id())) continue;
-      const auto end = unaudited_ends_.extract(status.lease_id());
-      audit_lease_end(end ? end.mapped() : make_lost_status(*latest));
-    }
-    for (const wire::LeaseStatus& status : list_undercounted_ends()) audit_->record_outcome(status);
-  });
 }
 
 }  // namespace bifrost

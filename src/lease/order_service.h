@@ -5,9 +5,7 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <memory>
-#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -27,8 +25,9 @@
 namespace bifrost {
 
 class EnforcerPool;
-class EvidenceChecker;
 class LeaseAudit;
+class LeaseAuditor;
+class LimitHandler;
 struct Lease;
 
 class OrderService {
@@ -64,45 +63,18 @@ class OrderService {
   void set_policy(Policy policy);
 
  private:
-  using StatusCallback = std::function<void(wire::LeaseStatus status)>;
-
-  void handle_lease_change(const wire::LeaseStatus& status, bool is_auditor);
   void process_waiting_orders(TimePoint deadline);
   void process_order(const IncomingRequest& request, ReplyFunction reply);
-  void handle_limit(const IncomingRequest& request, const wire::LimitOrder& limit,
-                    const Result<Lease>& lease, const StatusCallback& on_done);
-  std::vector<std::string> select_merged_ids(const IncomingRequest& request) const;
-  std::vector<Result<Lease>> create_ordered_leases(const IncomingRequest& request) const;
   void record_merges(const Lease& lease);
   void complete_restored_leases();
-  std::optional<Lease> find_predecessor(const Lease& lease) const;
   bool needs_order_after_move(const Lease& lease) const;
-  bool lacks_rule_capacity(const Lease& lease) const;
-  wire::PolicyMode select_mode(const Lease& lease) const;
-  void grant_lease(const Lease& lease, wire::LeaseCommand command, StatusCallback on_done);
-  void record_outcome(const wire::LeaseStatus& status, const std::vector<std::string>& merged_ids);
-  void withdraw_lease(const IncomingRequest& request, const std::string& lease_id,
-                      StatusCallback on_done);
   std::vector<wire::LeaseStatus> list_revoked_leases(Asn requester,
                                                      const std::string& incident_id) const;
-  void add_final_drop_count(wire::LeaseStatus& status) const;
   void close_incident(const IncomingRequest& request, const ReplyFunction& reply);
   void describe_revocation(const Lease& lease, wire::LeaseStatus& status) const;
   wire::Answer build_answer(Asn origin, std::vector<wire::LeaseStatus> leases) const;
   size_t get_replica_count() const;
   wire::DecisionHistory get_history() const;
-  void audit_rule_change(const wire::LeaseStatus& status);
-  void audit_lease_end(wire::LeaseStatus status);
-  void audit_previous_lease_end(const Lease& lease, uint64_t drop_count);
-  bool may_audit_grants() const;
-  bool has_grant_record(const std::string& lease_id) const;
-  void expect_grant_record(const wire::LeaseStatus& status);
-  void audit_grant(const std::string& lease_id);
-  void audit_grant_before_end(const wire::LeaseStatus& status);
-  void audit_unanswered_grants();
-  std::optional<wire::LeaseStatus> find_undercounted_end(const std::string& lease_id) const;
-  std::vector<wire::LeaseStatus> list_undercounted_ends() const;
-  void audit_lost_leases();
   void terminate_forbidden_leases();
 
   EventLoop& loop_;
@@ -112,23 +84,13 @@ class OrderService {
   const std::vector<Link>& links_;
   Policy policy_;
   std::vector<Policy> replaced_policies_;  // Some enforcer may still hold leases under these.
-  std::unique_ptr<EvidenceChecker> evidence_;
   std::unique_ptr<LeaseAudit> audit_;
   MergeIndex merges_;
   RedundantGrantIndex redundant_grants_;
   std::unique_ptr<EnforcerPool> enforcers_;
+  std::unique_ptr<LeaseAuditor> auditor_;
+  std::unique_ptr<LimitHandler> limits_;
   std::unique_ptr<DecisionService> decisions_;
-  Timer audit_timer_;
-  struct UnrecordedGrant {
-    wire::LeaseStatus status;
-    Timer audit_timer;
-  };
-  std::map<std::string, UnrecordedGrant> unrecorded_grants_;  // By lease id.
-  std::optional<TimePoint> unanswered_grant_time_;  // Of this replica's latest failed command.
-  // Final statuses that another replica should record, by lease id, until it has.
-  std::map<std::string, wire::LeaseStatus> unaudited_ends_;
-  // Ordered through this replica at a link's new enforcer while the previous one holds them.
-  std::set<std::string> moving_lease_ids_;
   TimePoint enforcer_connection_time_;  // The latest.
   // Orders wait for the event log's first catch-up, because it may lack a revocation.
   std::vector<std::pair<IncomingRequest, ReplyFunction>> waiting_orders_;
