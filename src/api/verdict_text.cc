@@ -42,6 +42,8 @@ std::string explain_verdict(const wire::IncidentFindings::Entry& entry) {
     case wire::VERDICT_REASON_WITHIN_BUDGET:
       return fmt::format("Its {} looks like a flood, but the destination is within its budget.",
                          rate);
+    case wire::VERDICT_REASON_POSSIBLE_CROWD:
+      return fmt::format("Its {} exceeds {}, but a crowd would look the same.", rate, ceiling);
     default:
       return "The reason is unknown to this release.";
   }
@@ -51,6 +53,8 @@ std::string explain_proposal(const wire::IncidentFindings::Proposal& proposal) {
   switch (proposal.reason()) {
     case wire::PROPOSAL_REASON_WITHIN_BUDGET:
       return "The destination is within its budget.";
+    case wire::PROPOSAL_REASON_POSSIBLE_CROWD:
+      return "The traffic may be a crowd of clients.";
     case wire::PROPOSAL_REASON_HARMFUL:
       return "The rule is estimated to lose more legitimate traffic than it saves.";
     case wire::PROPOSAL_REASON_MANUAL_MODE:
@@ -74,6 +78,9 @@ std::string explain_overload(wire::OverloadCause cause) {
     case wire::OVERLOAD_CAUSE_INSEPARABLE_FLOOD:
       return "No rule can tell the flood from the clients, so the limits pass what the victim can "
              "serve.";
+    case wire::OVERLOAD_CAUSE_POSSIBLE_CROWD:
+      return "The remaining traffic lacks the flood's signature and may be a crowd, so its limits "
+             "are only proposed.";
     case wire::OVERLOAD_CAUSE_NO_FLOOD_VERDICT:
       return "The remaining traffic has no flood verdict, so a limit would drop clients.";
     default:
