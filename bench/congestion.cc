@@ -19,7 +19,8 @@ struct CongestionBenchmarkOptions {
   std::filesystem::path output_directory;
 };
 
-// Of the times for the last entry of each incident. A missed entry makes that time null.
+// Of the times for the last entry of each incident. A missed entry makes that time null, unless its
+// member was down.
 Report summarize_entry_times(const lab::Report& report,
                              std::optional<double> lab::EntryReport::* time_s) {
   constexpr double kMissedSeconds = 1e9;
@@ -27,6 +28,7 @@ Report summarize_entry_times(const lab::Report& report,
   for (const lab::IncidentReport& incident : report.incidents) {
     double& last_s = times_s.emplace_back(incident.entries.empty() ? kMissedSeconds : 0);
     for (const lab::EntryReport& entry : incident.entries) {
+      if (!(entry.*time_s) && entry.exemption == "unreachable") continue;
       last_s = std::max(last_s, (entry.*time_s).value_or(kMissedSeconds));
     }
   }
@@ -57,6 +59,19 @@ int count_lapses(const lab::Scenario& scenario, const std::vector<lab::Json>& ev
   return lapse_count;
 }
 
+// Maps each role to its largest process at the end of each interval.
+Report summarize_growth(const lab::Report& report) {
+  Report roles = Report::object();
+  for (const lab::UsageReport& usage : report.usage) {
+    Report& role = roles[usage.role];
+    role["cores"].push_back(round_for_report(usage.cores.max));
+    role["peak_resident_kib"].push_back(usage.peak_resident_bytes >> 10);
+    role["descriptor_count"].push_back(usage.descriptor_count);
+    role["disk_kib"].push_back(usage.disk_bytes >> 10);
+  }
+  return roles;
+}
+
 Result<Report> play_congestion_case(const std::string& name, const CongestionOptions& options,
                                     const std::filesystem::path& directory) {
   const std::filesystem::path scenario_file = directory / (name + ".json");
@@ -73,7 +88,8 @@ Result<Report> play_congestion_case(const std::string& name, const CongestionOpt
                 {"limited", summarize_entry_times(report, &lab::EntryReport::limited_s)},
                 {"lapse_count", count_lapses(scenario, events)},
                 {"innocent_limit_count", report.innocent_limit_count},
-                {"violation_count", report.violations.size()}};
+                {"violation_count", report.violations.size()},
+                {"usage", summarize_growth(report)}};
 }
 
 Result<Report> run_congestion_benchmark(const CongestionBenchmarkOptions& options) {
@@ -103,9 +119,10 @@ void add_congestion_benchmark(CLI::App& app) {
   command.add_option("--networks", scenario.network_count, "Number of networks")
       ->check(CLI::Range(3, 100));
   command.add_option("--incidents", scenario.incident_count, "Alerts per case, 2 s apart")
-      ->check(CLI::Range(1, 256));
+      ->check(CLI::Range(1, 10000));
   command.add_option("--duration-s", scenario.incident_duration_s, "From each alert to its close")
       ->check(CLI::Range(1, 7200));
+  command.add_flag("--usage", scenario.samples_usage, "Reports resource use in six intervals");
   command.add_option("--seed", scenario.seed, "Seed of the scenarios")->default_str("random");
   command
       .add_option("--output-directory", options->output_directory, "Keeps scenarios and labs here")

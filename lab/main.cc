@@ -117,7 +117,7 @@ void add_generate_command(CLI::App& app, GeneratorOptions& options) {
   add_number("--faults", options.fault_count, 0, 1e4, "Number of random temporary faults");
   command
       .add_option("--fault-actions", options.fault_actions,
-                  "Actions to draw (default: all but slow, full_disk and hold_mirror)")
+                  "Actions to draw (default: kill to step_clock)")
       ->delimiter(',');
   add_number("--failed-manager-fraction", options.failed_manager_fraction, 0, 1,
              "Managers that are killed or paused permanently at the first alert");

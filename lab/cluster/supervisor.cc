@@ -113,7 +113,7 @@ Result<> Supervisor::add_daemon(const NodeId& node, const std::set<FaultAction>&
   const bool needs_library = uses_wan || skew_ms != 0 || delay_ms > 0 ||
                              actions.contains(kPowerLoss) || actions.contains(kPartition) ||
                              actions.contains(kPartitionOutbound) || actions.contains(kStepClock) ||
-                             actions.contains(kFullDisk);
+                             actions.contains(kFullDisk) || actions.contains(kSlowSync);
   if (!needs_library) return {};
 
   const Path directory = layout_.paths.get_node_directory(node);
@@ -211,6 +211,9 @@ Result<> Supervisor::apply_fault(const FaultSpec& fault, Daemon& daemon, int ste
       return {};
     case FaultAction::kFullDisk:
       daemon.control->full_disk_count += step;
+      return {};
+    case FaultAction::kSlowSync:
+      daemon.control->sync_delay_ns += step * to_nanoseconds(fault.value_ms);
       return {};
     case FaultAction::kPartition:
       daemon.control->inbound_partition_count += step;

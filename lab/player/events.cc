@@ -9,7 +9,9 @@ Json describe_fault_step(const FaultSpec& fault, FaultPhase phase) {
                  {"action", to_string(fault.action)},
                  {"target", fault.target}};
   for (const NodeId& node : fault.nodes) fields["nodes"].push_back(format_target(node));
-  if (fault.action == FaultAction::kStepClock) fields["value"] = fault.value_ms;
+  if (fault.action == FaultAction::kStepClock || fault.action == FaultAction::kSlowSync) {
+    fields["value"] = fault.value_ms;
+  }
   if (fault.action == FaultAction::kSlow) {
     fields.update({{"value", fault.value_ms}, {"period_ms", fault.period_ms}});
   }

@@ -1,4 +1,4 @@
-// Records each daemon's CPU time, memory and counters at the scenario's usage times.
+// Records each daemon's CPU time, memory, files and counters at the scenario's usage times.
 #include <unistd.h>
 
 #include <sstream>
@@ -27,6 +27,28 @@ Json scrape_counters(const NodeLayout& node) {
   return counters;
 }
 
+// The daemon may delete a file, or exit, while its directories are read.
+uint64_t sum_file_bytes(const Path& directory) {
+  uint64_t total_bytes = 0;
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator entry(directory, error); entry != end(entry);
+       entry.increment(error)) {
+    const uint64_t size_bytes = entry->file_size(error);
+    if (!error) total_bytes += size_bytes;
+  }
+  return total_bytes;
+}
+
+ptrdiff_t count_descriptors(pid_t pid) {
+  std::error_code error;
+  ptrdiff_t count = 0;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", pid), error);
+       entry != end(entry); entry.increment(error)) {
+    ++count;
+  }
+  return count;
+}
+
 void record_usage(Playback& playback, const NodeLayout& node, size_t sample_index) {
   const pid_t pid = playback.supervisor.get_pid(node.id);
   clockid_t cpu_clock = 0;
@@ -41,6 +63,8 @@ void record_usage(Playback& playback, const NodeLayout& node, size_t sample_inde
        {"pid", pid},
        {"cpu_s", cpu_time.tv_sec + cpu_time.tv_nsec / 1e9},
        {"peak_resident_bytes", read_kernel_number(status_file, 0, "VmHWM:") << 10},
+       {"descriptor_count", count_descriptors(pid)},
+       {"disk_bytes", sum_file_bytes(playback.layout.paths.get_data_directory(node.id))},
        {"counters", scrape_counters(node)}},
       time_s);
 }

@@ -40,6 +40,7 @@ struct ControlBlock {
   uint32_t source_address;
   // Writes to files in `data_directory`, a canonical path, fail while this count is positive.
   std::atomic<int32_t> full_disk_count;
+  std::atomic<int64_t> sync_delay_ns;  // Added to each fsync and fdatasync.
   std::array<char, PATH_MAX> data_directory;
   std::array<char, PATH_MAX> image_directory;  // See durable_image.h. Empty: no image is kept.
 };

@@ -1,10 +1,13 @@
-// Records each synced file or directory in the durable image.
+// Delays each sync, and records the synced file or directory in the durable image.
+#include <thread>
+
 #include "lab/preload/durable_image.h"
 #include "lab/preload/interpose.h"
 
 namespace {
 
-void record_sync(int descriptor) {
+void prepare_sync(int descriptor) {
+  std::this_thread::sleep_for(std::chrono::nanoseconds(bifrost::lab::control_block->sync_delay_ns));
   const char* image_directory = bifrost::lab::control_block->image_directory.data();
   if (*image_directory == '\0') return;
   bifrost::lab::DurableImage(image_directory).record("/proc/self/fd/" + std::to_string(descriptor));
@@ -13,11 +16,11 @@ void record_sync(int descriptor) {
 }  // namespace
 
 BIFROST_INTERPOSE int fsync(int descriptor) {
-  record_sync(descriptor);
+  prepare_sync(descriptor);
   return BIFROST_NEXT(fsync)(descriptor);
 }
 
 BIFROST_INTERPOSE int fdatasync(int descriptor) {
-  record_sync(descriptor);
+  prepare_sync(descriptor);
   return BIFROST_NEXT(fdatasync)(descriptor);
 }

@@ -28,6 +28,7 @@ std::vector<FaultEffect> list_effects(FaultAction action) {
     case FaultAction::kStepClock:
       return {kClockStepped};
     case FaultAction::kImpair:  // Every promise holds while some packets pass.
+    case FaultAction::kSlowSync:
       return {};
   }
   return {};

@@ -101,7 +101,10 @@ struct UsageReport {
   double start_s = 0;
   double stop_s = 0;
   int process_count = 0;
+  // These three are the largest of one process at `stop_s`.
   int64_t peak_resident_bytes = 0;
+  int64_t descriptor_count = 0;
+  int64_t disk_bytes = 0;
   RateSummary cores;
   std::map<std::string, RateSummary> counter_rates;
 };

@@ -96,6 +96,8 @@ Json convert_usage(const UsageReport& usage) {
           {"stop_s", usage.stop_s},
           {"process_count", usage.process_count},
           {"peak_resident_bytes", usage.peak_resident_bytes},
+          {"descriptor_count", usage.descriptor_count},
+          {"disk_bytes", usage.disk_bytes},
           {"cores", convert_rate(usage.cores)},
           {"counter_rates", rates}};
 }

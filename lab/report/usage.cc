@@ -14,8 +14,12 @@ void add_interval(const Json& previous, const Json& current, UsageReport& usage)
   };
   ++usage.process_count;
   add_rate(usage.cores, get_increase("cpu_s"));
-  usage.peak_resident_bytes =
-      std::max(usage.peak_resident_bytes, current.at("peak_resident_bytes").get<int64_t>());
+  const auto raise_maximum = [&](int64_t& maximum, const char* key) {
+    maximum = std::max(maximum, current.value(key, int64_t{0}));
+  };
+  raise_maximum(usage.peak_resident_bytes, "peak_resident_bytes");
+  raise_maximum(usage.descriptor_count, "descriptor_count");
+  raise_maximum(usage.disk_bytes, "disk_bytes");
   if (previous.at("counters").is_null()) return;
   for (const auto& [series, value] : current.at("counters").items()) {
     add_rate(usage.counter_rates[series],

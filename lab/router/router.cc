@@ -1,7 +1,5 @@
 #include "lab/router/router.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <list>
 
@@ -9,6 +7,7 @@
 #include "lab/cluster/budget.h"
 #include "lab/router/background.h"
 #include "lab/router/captures.h"
+#include "lab/router/command_stream.h"
 #include "lab/router/forwarder.h"
 #include "lab/router/output_stream.h"
 #include "lab/scenario/link_rates.h"
@@ -154,24 +153,7 @@ class Router {
   void accept_enforcer(std::unique_ptr<TcpStream> stream) {
     // In a large lab, a network's daemons start long after its router.
     for (auto& [endpoint, mirror] : mirrors_) mirror.start_connecting();
-    enforcer_stream_ = std::move(stream);
-    enforcer_stream_->start({.on_data = std::bind_front(&Router::execute_commands, this)});
-  }
-
-  size_t execute_commands(std::string_view input) {
-    size_t offset = 0;
-    for (size_t end = 0; (end = input.find('\n', offset)) != input.npos; offset = end + 1) {
-      const TimePoint now = loop_.now();
-      const auto command = parse_socket_command(input.substr(offset, end - offset), now);
-      if (!command) {
-        spdlog::error("router {}: {}", network_.asn, command.error().message);
-        enforcer_stream_.reset();
-        return 0;
-      }
-      enforcer_stream_->write(format_socket_reply(rules_.execute_command(*command, now)));
-    }
-    if (input.size() - offset > kMaxSocketCommandBytes) enforcer_stream_.reset();
-    return offset;
+    command_stream_.emplace(loop_, scenario_.get_network(network_.asn), rules_, std::move(stream));
   }
 
   void schedule_tick(TimePoint time) {
@@ -243,7 +225,7 @@ class Router {
   std::unique_ptr<TcpListener> packet_listener_;
   std::unique_ptr<TcpListener> command_listener_;
   std::list<std::unique_ptr<TcpStream>> router_streams_;
-  std::unique_ptr<TcpStream> enforcer_stream_;
+  std::optional<CommandStream> command_stream_;
 
   std::vector<Packet> packets_;  // Received since the previous tick.
   WallTime tick_wall_time_;

@@ -28,6 +28,7 @@ struct NetworkSpec {
   std::vector<Prefix> prefixes;
   int manager_count = kDefaultManagerCount;
   int max_rules = 200;
+  std::optional<double> rule_changes_per_s;
   RuleFeatures rule_features = kAllRuleFeatures;  // What its router enforces.
   double clock_skew_ms = 0;                       // Of the managers and the enforcer.
   Json policy = Json::object();                   // The managers' [policy] table.
@@ -134,13 +135,15 @@ enum class FaultAction {
   kFullDisk,
   kHoldMirror,
   kImpair,
+  kSlowSync,
 };
 
 // Indexed by FaultAction.
-inline constexpr std::array<std::string_view, 12> kFaultActionNames = {
+inline constexpr std::array<std::string_view, 13> kFaultActionNames = {
     "kill",       "pause",     "wipe_disk",          "restore_old_disk",
     "power_loss", "partition", "partition_outbound", "step_clock",
-    "slow",       "full_disk", "hold_mirror",        "impair"};
+    "slow",       "full_disk", "hold_mirror",        "impair",
+    "slow_sync"};
 
 // The actions that generators draw unless others are named. Adding one changes every seed's faults.
 inline constexpr auto kDefaultFaultActionNames = std::span(kFaultActionNames).first<8>();
@@ -164,10 +167,11 @@ struct FaultSpec {
   FaultAction action = FaultAction::kKill;
   std::string target;
   std::vector<NodeId> nodes;  // The expansion of `target`.
-  double value_ms = 0;        // The step of kStepClock, or the running time per period of kSlow.
-  double period_ms = 1000;    // For kSlow.
-  double snapshot_s = 0;      // For kRestoreOldDisk.
-  Impairment impairment;      // For kImpair.
+  // The step of kStepClock, the running time per period of kSlow, or the delay of kSlowSync.
+  double value_ms = 0;
+  double period_ms = 1000;  // For kSlow.
+  double snapshot_s = 0;    // For kRestoreOldDisk.
+  Impairment impairment;    // For kImpair.
 };
 
 // Every reference between the parts of a parsed scenario is valid.

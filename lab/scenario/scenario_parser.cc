@@ -202,6 +202,7 @@ class ScenarioParser {
     reader.read_prefixes("prefixes", network.prefixes);
     reader.read_number("manager_count", network.manager_count, 1, 16);
     reader.read_number("max_rules", network.max_rules, 0, 1e6);
+    reader.read_number("rule_changes_per_s", network.rule_changes_per_s, 1, 1e6);
     reader.read_text("rule_features", network.rule_features, parse_rule_features);
     read_clock_offset(reader, "clock_skew_ms", network.clock_skew_ms);
     reader.read_object("policy", network.policy);
@@ -411,9 +412,10 @@ class ScenarioParser {
       return parse_target(scenario_, text);
     });
     const bool is_slow = fault.action == FaultAction::kSlow;
-    if (is_slow || fault.action == FaultAction::kStepClock) reader.require({"value"});
+    const bool is_duration = is_slow || fault.action == FaultAction::kSlowSync;
+    if (is_duration || fault.action == FaultAction::kStepClock) reader.require({"value"});
     reader.read_number("period_ms", fault.period_ms, 1, 60000);
-    reader.read_number("value", fault.value_ms, is_slow ? 1 : -kMaxClockOffsetMs,
+    reader.read_number("value", fault.value_ms, is_duration ? 1 : -kMaxClockOffsetMs,
                        is_slow ? fault.period_ms : kMaxClockOffsetMs);
     if (fault.action == FaultAction::kHoldMirror && !reader.has_error() &&
         fault.nodes[0].role != Role::kProbe) {

@@ -158,6 +158,8 @@ void Alliance::update_fault_counts(const lab::FaultSpec& fault, Host& host, int 
     case FaultAction::kImpair:
       host.partitions.update_impairments(fault.impairment, change);
       break;
+    case FaultAction::kSlowSync:  // Simulated syncs take no time.
+      break;
   }
   update_process(host);
 }
