@@ -22,6 +22,8 @@ class PacketSink {
   virtual ~PacketSink() = default;
 
   virtual void record_packets(Direction direction, const PacketBatch& batch) = 0;
+  // Applies from the next batch. See PacketBatch::source_macs.
+  virtual bool needs_source_macs(Direction /*direction*/) const { return false; }
   virtual void report_gap(Direction direction, const CoverageGap& gap) = 0;
   // Every packet that reached the input before `time` has been recorded or lies in a reported gap.
   virtual void mark_drained(TimePoint time) = 0;

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "common/protocol_limits.h"
 #include "common/recent_warnings.h"
@@ -49,19 +48,6 @@ std::string_view describe_loss(SkipReason reason) {
 
 }  // namespace
 
-Result<MacAddress> parse_mac_address(std::string_view text) {
-  std::string digits = normalize_text(text);
-  std::erase_if(digits, [](char c) { return c == ':' || c == '-' || c == '.'; });
-  uint64_t value = 0;
-  const char* end = digits.data() + digits.size();
-  if (digits.size() != 12 || std::from_chars(digits.data(), end, value, 16).ptr != end) {
-    return make_input_error("{} is not a MAC address", quote_text(text));
-  }
-  MacAddress address;
-  boost::endian::store_big_u48(address.data(), value);
-  return address;
-}
-
 bool FrameOptions::has_direction(Direction direction) const {
   if (direction_rule == DirectionRule::kVlan) return !vlan_ids[direction].empty();
   return direction_rule !=
@@ -78,7 +64,7 @@ FrameDispatcher::FrameDispatcher(std::string input_name, FrameOptions options, P
           get_counter("probe_upstream_drops_total",
                       "Frames missing from a tunnel's sequence or dropped by a pcapng sender.")) {
   for (const MacAddress& address : options_.local_macs) {
-    local_macs_.push_back(boost::endian::load_big_u48(address.data()));
+    local_macs_.push_back(encode_mac_address(address));
   }
   for (Channel& channel : channels_) {
     channel.offload_detector = OffloadDetector(options_.offloads == OffloadState::kOn);
@@ -297,6 +283,7 @@ void FrameDispatcher::parse_frames(Direction direction, std::span<const ByteSpan
   PacketBatch& batch = channels_[direction].batch;
   while (!frames.empty()) {
     const size_t count = std::min(frames.size(), batch.get_free_count());
+    if (batch.packet_count == 0) batch.has_source_macs = sink_.needs_source_macs(direction);
     parse_packets(frames.first(count), link_type, batch);
     if (options_.has_pseudowires && link_type == LinkType::kEthernet) {
       count_possible_pseudowires(channels_[direction], frames.first(count));

@@ -14,14 +14,10 @@
 #include "capture/sequence_merger.h"
 #include "capture/tunnel.h"
 #include "common/address.h"
+#include "common/mac_address.h"
 #include "common/metrics.h"
 
 namespace bifrost {
-
-using MacAddress = std::array<uint8_t, 6>;
-
-// Accepts "02:00:5e:10:00:01", "02-00-5E-10-00-01" and "0200.5e10.0001".
-Result<MacAddress> parse_mac_address(std::string_view text);
 
 enum class DirectionRule {
   kInbound,

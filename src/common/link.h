@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -8,6 +9,8 @@
 #include "common/identifiers.h"
 
 namespace bifrost {
+
+struct PeerTable;
 
 // One of a member's own links, as its managers are configured.
 struct Link {
@@ -20,6 +23,7 @@ struct Link {
   // The roster version whose installation turned this edge into a member link, or 0.
   uint64_t peer_join_version = 0;
   Asn owner_asn;  // This member. Set by the probe pool, like `peer_join_version`.
+  std::shared_ptr<const PeerTable> peer_table;  // Names the far end of an edge link. May be null.
 
   bool is_member_link() const { return kind == wire::LINK_KIND_MEMBER; }
   bool is_scrubber() const { return kind == wire::LINK_KIND_SCRUBBER; }

@@ -66,7 +66,8 @@ RuleFeatures get_required_features(const Rule& rule) {
   return get_required_features(rule.match.filter.pattern) |
          get_required_features(rule.classes.value_or(ClientClasses{})) |
          select_feature(rule.bit_rate.has_value(), kFeatureBitRate) |
-         select_feature(rule.match.is_count_only, kFeatureCountOnly);
+         select_feature(rule.match.is_count_only, kFeatureCountOnly) |
+         select_feature(!rule.source_macs.empty(), kFeatureSourceMacs);
 }
 
 Result<> check_features(RuleFeatures required, RuleFeatures supported) {

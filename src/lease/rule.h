@@ -12,6 +12,7 @@
 #include "common/bit_rate.h"
 #include "common/clock.h"
 #include "common/identifiers.h"
+#include "common/mac_address.h"
 #include "common/packet_rate.h"
 #include "packet/traffic_filter.h"
 
@@ -23,6 +24,7 @@ inline constexpr BitRate kMinRuleBitRate{8};
 inline constexpr BitRate kMaxRuleBitRate{1e13};
 inline constexpr size_t kMaxAnnotationLength = 127;
 inline constexpr size_t kMaxLeasesPerMatch = 32;
+inline constexpr size_t kMaxSourceMacCount = 64;
 
 struct RuleMatch {
   LinkId link;  // Empty for a router-wide rule.
@@ -66,18 +68,19 @@ enum RuleFeature : uint32_t {
   kFeatureIsFragment = 1U << 11,
   kFeatureBitRate = 1U << 12,
   kFeatureCountOnly = 1U << 13,
+  kFeatureSourceMacs = 1U << 14,
 };
 using RuleFeatures = uint32_t;
-inline constexpr RuleFeatures kAllRuleFeatures = (1U << 14) - 1;
+inline constexpr RuleFeatures kAllRuleFeatures = (1U << 15) - 1;
 inline constexpr RuleFeatures kRevision1RuleFeatures = kFeaturePortRanges - 1;
 
 // Indexed by bit number. The socket protocol uses these names.
-inline constexpr std::array<std::string_view, 14> kRuleFeatureNames = {
+inline constexpr std::array<std::string_view, 15> kRuleFeatureNames = {
     "sources",      "excluded_sources",   "protocol",
     "length_range", "tcp_flags",          "tcp_window",
     "ttl_range",    "verified_class",     "retransmitted_class",
     "port_ranges",  "excluded_protocols", "is_fragment",
-    "bit_rate",     "count_only"};
+    "bit_rate",     "count_only",         "source_macs"};
 
 std::vector<std::string_view> list_feature_names(RuleFeatures features);
 
@@ -112,6 +115,9 @@ struct Rule {
   bool is_counter_restored = false;
   // A second limit, on the bits of the IP packets that `rate` passes.
   std::optional<BitRate> bit_rate;
+  // Ascending. Unless it is empty, the rule applies only to inbound frames from these addresses. It
+  // is no part of the match, so that it changes without a gap or a new drop counter.
+  std::vector<MacAddress> source_macs;
 };
 
 RuleFeatures get_required_features(const Rule& rule);

@@ -257,8 +257,20 @@ void add_quoted_flows(std::span<const ByteSpan> frames, size_t start, PacketBatc
   }
 }
 
-void parse_packets(std::span<const ByteSpan> frames, LinkType link_type, PacketBatch& batch,
-                   [[maybe_unused]] InstructionSet instruction_set) {
+namespace {
+
+// Requires a frame that has a whole link header.
+uint64_t read_source_mac(ByteSpan frame, LinkType link_type) {
+  constexpr uint8_t kMacSize = 6;
+  const auto load_mac = [&](size_t offset) { return boost::endian::load_big_u48(&frame[offset]); };
+  if (link_type == LinkType::kEthernet) return load_mac(6);
+  if (link_type == LinkType::kLinuxSll && frame[5] == kMacSize) return load_mac(6);
+  if (link_type == LinkType::kLinuxSll2 && frame[11] == kMacSize) return load_mac(12);
+  return 0;
+}
+
+void parse_digest_inputs(std::span<const ByteSpan> frames, LinkType link_type, PacketBatch& batch,
+                         [[maybe_unused]] InstructionSet instruction_set) {
   if (link_type != LinkType::kEthernet) return append_frames(frames, link_type, batch);
 #ifdef __x86_64__
   if (instruction_set >= InstructionSet::kAvx2) {
@@ -276,6 +288,21 @@ void parse_packets(std::span<const ByteSpan> frames, LinkType link_type, PacketB
   const size_t plain_count = parse_plain_ipv4_frames(frames, batch);
   add_quoted_flows(frames.first(plain_count), batch.packet_count - plain_count, batch);
   append_frames(frames.subspan(plain_count), link_type, batch);
+}
+
+}  // namespace
+
+void parse_packets(std::span<const ByteSpan> frames, LinkType link_type, PacketBatch& batch,
+                   InstructionSet instruction_set) {
+  size_t index = batch.packet_count;
+  parse_digest_inputs(frames, link_type, batch, instruction_set);
+  if (!batch.has_source_macs) return;
+  const bool has_skipped_frames = batch.packet_count - index < frames.size();
+  for (const ByteSpan frame : frames) {
+    if (index == batch.packet_count) break;
+    if (has_skipped_frames && !parse_packet(frame, link_type)) continue;
+    batch.source_macs[index++] = read_source_mac(frame, link_type);
+  }
 }
 
 }  // namespace bifrost

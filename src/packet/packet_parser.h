@@ -66,6 +66,9 @@ struct PacketBatch {
   size_t packet_count = 0;
   uint16_t max_upper_layer_length = 0;
   std::array<uint32_t, kSkipReasonCount> skip_counts{};  // Indexed by SkipReason.
+  bool has_source_macs = false;                          // Set it while the batch is empty.
+  // Only with that flag. As from encode_mac_address(), or 0 if the link type has no address.
+  std::array<uint64_t, kCapacity> source_macs{};
 
   std::span<const DigestInput> get_inputs() const { return {inputs.data(), packet_count}; }
   size_t get_free_count() const { return kCapacity - packet_count; }
