@@ -25,7 +25,7 @@ struct LinkId {
 
 enum class Role { kManager, kProbe, kEnforcer };
 
-// The identity in a node's certificate. A probe's name is the identifier of its link.
+// The identity in a node's certificate. By default, a probe's name is the identifier of its link.
 struct NodeId {
   Asn asn;
   Role role = Role::kManager;

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "common/address.h"
 #include "common/enum_names.h"
@@ -24,11 +25,18 @@ struct Link {
   uint64_t peer_join_version = 0;
   Asn owner_asn;  // This member. Set by the probe pool, like `peer_join_version`.
   std::shared_ptr<const PeerTable> peer_table;  // Names the far end of an edge link. May be null.
+  // The probes that record the link. Those of a LAG each see a part of its packets, and `probe` is
+  // the address of the first. Empty if the only probe has the name of the link.
+  std::vector<std::string> probe_names;
 
   bool is_member_link() const { return kind == wire::LINK_KIND_MEMBER; }
   bool is_scrubber() const { return kind == wire::LINK_KIND_SCRUBBER; }
   // True if packets can enter or leave the alliance here. A scrubber is a part of its member.
   bool is_edge() const { return !is_member_link() && !is_scrubber(); }
+
+  std::vector<std::string> list_probe_names() const {
+    return probe && probe_names.empty() ? std::vector{id.value} : probe_names;
+  }
 
   // Returns the link as a requester with `roster_version` sees it. One whose roster lacks the peer
   // can neither query it nor order a limit there, so its alliance still ends at this link.
