@@ -3,20 +3,15 @@
 // digests, so it also works after a flood has ended.
 #pragma once
 
-#include "evidence/evidence_window.h"
-#include "evidence/false_match_bound.h"
 #include "evidence/limit_decision.h"
+#include "evidence/link_confirmer.h"
 #include "evidence/retransmissions.h"
+#include "evidence/transit_counter.h"
 
 namespace bifrost {
 
 // A single completed handshake may be a false match.
 inline constexpr uint32_t kMinVisibleHandshakeCount = 2;
-
-struct Confirmation {
-  uint32_t match_count = 0;
-  double false_match_bound = 1;
-};
 
 struct GroupEvidence {
   SampleSet samples;
@@ -47,9 +42,6 @@ struct ConfirmedEntry {
   std::vector<GroupEvidence> groups;
 };
 
-// For each group with enough matches on an outbound or member link: the part that is not transit.
-using OwnFractions = std::map<std::pair<DirectedLink, TrafficFilter>, double>;
-
 struct FoundEntries {
   std::vector<ConfirmedEntry> entries;  // Sorted by key.
   std::vector<LinkTraffic> totals;      // By group, of all samples.
@@ -60,16 +52,5 @@ struct FoundEntries {
 
 FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficGroup> groups,
                           const EvidenceTest& test = {});
-
-struct ConfirmedLink {
-  // From the latest round with a match, without its samples. A member link on which the samples
-  // entered is external. An IXP port has the peer with the most samples, unless they entered there.
-  std::unique_ptr<LinkObservation> observation;
-  Confirmation confirmation;
-};
-
-// Returns the links that are confirmed by the samples of `entries`.
-std::vector<ConfirmedLink> find_path(const EvidenceWindow& window,
-                                     const std::set<DirectedLink>& entries);
 
 }  // namespace bifrost

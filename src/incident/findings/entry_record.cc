@@ -6,6 +6,7 @@
 
 #include "common/metrics.h"
 #include "common/protocol_limits.h"
+#include "evidence/confirmed_path.h"
 #include "evidence/link_map.h"
 
 namespace bifrost {
