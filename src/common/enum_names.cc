@@ -35,6 +35,10 @@ std::string wire::to_string(Direction value) {
   return remove_prefix(Direction_Name(value), "DIRECTION_");
 }
 
+std::string wire::to_string(EvidenceGrade value) {
+  return remove_prefix(EvidenceGrade_Name(value), "EVIDENCE_GRADE_");
+}
+
 std::string wire::to_string(FailureReason value) {
   return remove_prefix(FailureReason_Name(value), "FAILURE_REASON_");
 }

@@ -12,6 +12,7 @@ namespace bifrost {
 
 namespace wire {
 
+enum EvidenceGrade : int;
 enum FailureReason : int;
 enum GapReason : int;
 enum LeaseState : int;
@@ -27,6 +28,7 @@ enum VerdictReason : int;
 
 // Each returns "unknown" for a value that this version's schema lacks.
 std::string to_string(Direction value);
+std::string to_string(EvidenceGrade value);
 std::string to_string(FailureReason value);
 std::string to_string(GapReason value);
 std::string to_string(LeaseState value);

@@ -28,6 +28,7 @@ struct Link {
   // The probes that record the link. Those of a LAG each see a part of its packets, and `probe` is
   // the address of the first. Empty if the only probe has the name of the link.
   std::vector<std::string> probe_names;
+  bool is_sampled = false;  // A router exports its inbound flows, and it has no probe.
 
   bool is_member_link() const { return kind == wire::LINK_KIND_MEMBER; }
   bool is_scrubber() const { return kind == wire::LINK_KIND_SCRUBBER; }
