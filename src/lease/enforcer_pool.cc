@@ -1,26 +1,15 @@
 #include "lease/enforcer_pool.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
-#include "common/fault_counter.h"
 #include "common/protocol_limits.h"
 #include "lease/collect_results.h"
 
 namespace bifrost {
 namespace {
 
-constexpr Duration kCommandTimeout = 1500ms;
-constexpr Duration kSendRetryInterval = 1s;
+constexpr Duration kHistoryInterval = 1s;
 constexpr Duration kMaxRestoredExpiryError = 100ms;
-constexpr size_t kMaxPendingCommandCount = 32'768;
-// Each grant may carry 24 KiB of verified sources, and a batch must fit one message.
-constexpr size_t kMaxCommandBatchBytes = 1 << 20;
-
-auto make_unavailable_error(const std::string& enforcer_name) {
-  return make_error(ErrorCode::kUnavailable, "enforcer {} is not connected", enforcer_name);
-}
 
 }  // namespace
 
@@ -32,7 +21,7 @@ EnforcerPool::EnforcerPool(EventLoop& loop, Transport& transport, const std::vec
       transport_(transport),
       links_(links),
       callbacks_(std::move(callbacks)),
-      next_command_id_(loop.generate_random()) {
+      first_command_id_(loop.generate_random()) {
   for (const Link& link : links_) {
     if (!link.enforcer_name.empty()) find_or_add_enforcer(link.enforcer_name).has_links = true;
   }
@@ -57,8 +46,12 @@ EnforcerPool::EnforcerPool(EventLoop& loop, Transport& transport, const std::vec
 EnforcerPool::Enforcer& EnforcerPool::find_or_add_enforcer(const std::string& name) {
   const auto [entry, is_new] = enforcers_.try_emplace(name);
   if (is_new) {
-    entry->second.node = {transport_.get_local_node().asn, Role::kEnforcer, name};
-    entry->second.view.name = name;
+    Enforcer& enforcer = entry->second;
+    enforcer.node = {transport_.get_local_node().asn, Role::kEnforcer, name};
+    enforcer.view.name = name;
+    enforcer.channel = std::make_unique<EnforcerChannel>(
+        loop_, transport_, enforcer.node, first_command_id_,
+        std::bind_front(&EnforcerPool::complete_request, this, std::cref(enforcer)));
   }
   return entry->second;
 }
@@ -87,8 +80,7 @@ void EnforcerPool::begin_whole_table(Enforcer& enforcer, const wire::EnforcerSta
   enforcer.has_sent_whole_table = true;
   enforcer.leases.merge(enforcer.unlisted_leases);
   enforcer.unlisted_leases = std::exchange(enforcer.leases, {});
-  enforcer.needs_all_decisions = true;
-  schedule_send(enforcer, 0s);
+  enforcer.channel->send_all_decisions();
   for (const auto& [lease_id, count] : status.final_drop_counts()) {
     enforcer.final_drop_counts.set_count(lease_id, count);
   }
@@ -133,7 +125,7 @@ void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus&
   const bool is_whole_table = status.nonce_key().size() == enforcer.nonce_key.size();
   if (is_whole_table) begin_whole_table(enforcer, status);
   merge_decisions(enforcer, status, is_whole_table);
-  enforcer.has_command_timeout = false;
+  enforcer.channel->handle_status();
   enforcer.view.is_data_plane_ready = status.is_data_plane_ready();
   enforcer.view.is_router_wide = status.is_router_wide();
   enforcer.view.is_restoring = status.is_restoring();
@@ -200,16 +192,16 @@ void EnforcerPool::merge_decisions(Enforcer& enforcer, const wire::EnforcerStatu
 
 void EnforcerPool::schedule_history(Enforcer& enforcer) {
   if (!enforcer.view.is_connected || !enforcer.view.may_lack_decisions) return;
-  schedule_send(enforcer, 0s);
+  enforcer.channel->schedule_send();
   enforcer.history_timer =
-      loop_.schedule(kSendRetryInterval, [this, &enforcer] { schedule_history(enforcer); });
+      loop_.schedule(kHistoryInterval, [this, &enforcer] { schedule_history(enforcer); });
 }
 
 void EnforcerPool::handle_response(Enforcer& enforcer, wire::EnforcerResponse& response) {
   handle_status(enforcer, response.status());
   for (auto& result : *response.mutable_results()) {
     add_affected_links(enforcer, *result.mutable_lease());
-    complete_command(enforcer, result.command_id(), result);
+    enforcer.channel->complete_command(result.command_id(), result);
   }
 }
 
@@ -219,55 +211,39 @@ void EnforcerPool::handle_disconnection(Enforcer& enforcer) {
   enforcer.view.warnings.clear();
   enforcer.final_drop_counts = {};
   if (!enforcer.has_links) enforcer.leases.clear();
-  enforcer.unsent_request.Clear();
-  enforcer.send_timer.cancel();
-  for (auto& [command_id, command] : std::exchange(enforcer.pending_commands, {})) {
-    command.on_done(make_unavailable_error(enforcer.node.name));
-  }
+  enforcer.channel->handle_disconnection();
 }
 
 void EnforcerPool::send_command(const std::string& enforcer_name, wire::LeaseCommand command,
                                 CommandCallback on_done) {
   const auto entry = enforcers_.find(enforcer_name);
   if (entry == enforcers_.end() || !entry->second.view.is_connected) {
-    return on_done(make_unavailable_error(enforcer_name));
+    return on_done(make_disconnection_error(enforcer_name));
   }
-  Enforcer& enforcer = entry->second;
-  if (enforcer.pending_commands.size() >= kMaxPendingCommandCount) {
-    return on_done(make_error(ErrorCode::kBusy, "enforcer {} has {} pending commands",
-                              enforcer_name, kMaxPendingCommandCount));
-  }
-  const uint64_t command_id = next_command_id_++;
-  command.set_command_id(command_id);
-  if (enforcer.unsent_request.commands().empty()) schedule_send(enforcer, 0s);
-  enforcer.unsent_command_bytes += command.ByteSizeLong();
-  const bool awaits_storage = command.awaits_storage();
-  *enforcer.unsent_request.add_commands() = std::move(command);
-  Timer timeout = loop_.schedule(kCommandTimeout, [this, &enforcer, command_id, awaits_storage] {
-    static FaultCounter timeouts("enforcer_command_timeouts_total",
-                                 "Commands that an enforcer did not answer");
-    timeouts.record(loop_, "{} did not answer a command", enforcer.node);
-    enforcer.has_command_timeout |= !awaits_storage;
-    complete_command(
-        enforcer, command_id,
-        make_error(ErrorCode::kUnavailable, "enforcer {} did not answer", enforcer.node.name));
-  });
-  enforcer.pending_commands[command_id] = {std::move(on_done), std::move(timeout)};
-  if (enforcer.unsent_command_bytes >= kMaxCommandBatchBytes) send_request(enforcer);
+  entry->second.channel->send_command(std::move(command), std::move(on_done));
 }
 
-void EnforcerPool::complete_command(Enforcer& enforcer, uint64_t command_id, CommandResult result) {
-  if (auto command = enforcer.pending_commands.extract(command_id)) {
-    command.mapped().on_done(std::move(result));
+bool EnforcerPool::complete_request(const Enforcer& enforcer, wire::EnforcerRequest& request,
+                                    bool needs_all_decisions) const {
+  if (needs_all_decisions) {
+    const std::vector<wire::Decision> decisions = decisions_.list_decisions(loop_.now());
+    request.mutable_decisions()->Assign(decisions.begin(), decisions.end());
+    request.set_revocation_hold_ms(to_milliseconds(hold_duration_));
+    for (const LinkId& link : list_links(enforcer)) request.add_link_ids(link.value);
   }
+  request.set_history(callbacks_.get_history());
+  if (request.history() == wire::DECISION_HISTORY_EMPTY && enforcer.has_sent_complete_decisions) {
+    request.set_history(wire::DECISION_HISTORY_STORED);
+  }
+  request.set_replica_count(callbacks_.get_replica_count());
+  return !request.decisions().empty() || request.has_revocation_hold_ms() ||
+         !request.commands().empty() || enforcer.view.may_lack_decisions;
 }
 
 bool EnforcerPool::add_decision(const wire::Decision& decision) {
   if (!decisions_.add_decision(decision, loop_.now())) return false;
   for (auto& [name, enforcer] : enforcers_) {
-    if (!enforcer.view.is_connected) continue;
-    if (enforcer.unsent_request.decisions().empty()) schedule_send(enforcer, 0s);
-    *enforcer.unsent_request.add_decisions() = decision;
+    if (enforcer.view.is_connected) enforcer.channel->send_decision(decision);
   }
   return true;
 }
@@ -276,9 +252,7 @@ void EnforcerPool::set_hold_duration(Duration duration) {
   hold_duration_ = duration;
   decisions_.set_hold_duration(duration);
   for (auto& [name, enforcer] : enforcers_) {
-    if (!enforcer.view.is_connected) continue;
-    enforcer.unsent_request.set_revocation_hold_ms(to_milliseconds(duration));
-    schedule_send(enforcer, 0s);
+    if (enforcer.view.is_connected) enforcer.channel->send_hold_duration(duration);
   }
 }
 
@@ -300,7 +274,7 @@ void EnforcerPool::refresh_leases(std::function<void(Result<>)> on_done) {
   confirm_decisions([this, on_done = std::move(on_done)](bool is_confirmed) {
     for (const auto& [name, enforcer] : enforcers_) {
       if (!is_required(enforcer)) continue;
-      if (!enforcer.view.is_connected) return on_done(make_unavailable_error(name));
+      if (!enforcer.view.is_connected) return on_done(make_disconnection_error(name));
       if (!enforcer.view.is_restoring) continue;
       return on_done(make_error(ErrorCode::kUnavailable,
                                 "enforcer {} has not read its router's rules yet", name));
@@ -368,41 +342,6 @@ std::vector<std::string> EnforcerPool::list_lease_ids_with_final_count() const {
   return lease_ids;
 }
 
-void EnforcerPool::schedule_send(Enforcer& enforcer, Duration delay) {
-  enforcer.send_timer = loop_.schedule(delay, [this, &enforcer] { send_request(enforcer); });
-}
-
-void EnforcerPool::send_request(Enforcer& enforcer) {
-  wire::Envelope message;
-  wire::EnforcerRequest& request = *message.mutable_enforcer_request();
-  request.Swap(&enforcer.unsent_request);
-  enforcer.unsent_command_bytes = 0;
-  if (std::exchange(enforcer.needs_all_decisions, false)) {
-    const std::vector<wire::Decision> decisions = decisions_.list_decisions(loop_.now());
-    request.mutable_decisions()->Assign(decisions.begin(), decisions.end());
-    request.set_revocation_hold_ms(to_milliseconds(hold_duration_));
-    for (const LinkId& link : list_links(enforcer)) request.add_link_ids(link.value);
-  }
-  const bool changes_decisions = !request.decisions().empty() || request.has_revocation_hold_ms();
-  if (!changes_decisions && request.commands().empty() && !enforcer.view.may_lack_decisions) {
-    return;
-  }
-  request.set_history(callbacks_.get_history());
-  if (request.history() == wire::DECISION_HISTORY_EMPTY && enforcer.has_sent_complete_decisions) {
-    request.set_history(wire::DECISION_HISTORY_STORED);
-  }
-  request.set_replica_count(callbacks_.get_replica_count());
-  if (transport_.send(enforcer.node, message)) return;
-
-  spdlog::warn("the send queue to {} is full", enforcer.node);
-  enforcer.needs_all_decisions = changes_decisions;
-  schedule_send(enforcer, kSendRetryInterval);
-  for (const wire::LeaseCommand& command : request.commands()) {
-    complete_command(enforcer, command.command_id(),
-                     make_error(ErrorCode::kBusy, "enforcer {} is busy", enforcer.node.name));
-  }
-}
-
 std::optional<TimePoint> EnforcerPool::get_enforcer_time(const Enforcer& enforcer) const {
   const std::optional<PeerStatus> peer = transport_.get_peer_status(enforcer.node);
   if (!peer || !enforcer.view.is_connected) return std::nullopt;
@@ -433,7 +372,7 @@ Result<> EnforcerPool::check_nonce(const std::string& enforcer_name, Asn request
                                    std::string_view nonce) const {
   const auto entry = enforcers_.find(enforcer_name);
   const auto time = entry == enforcers_.end() ? std::nullopt : get_enforcer_time(entry->second);
-  if (!time) return make_unavailable_error(enforcer_name);
+  if (!time) return make_disconnection_error(enforcer_name);
   const auto nonce_time = read_nonce(entry->second.nonce_key, requester, nonce);
   if (nonce_time && *nonce_time > *time - kNonceLifetime) return {};
   return make_error(ErrorCode::kTimeout, "the nonce is invalid or has expired");
@@ -539,8 +478,8 @@ void EnforcerPool::add_rule_support(wire::EnforcementReport& report) const {
 wire::LeaseState EnforcerPool::get_state(const Enforcer& enforcer, const LeaseCopy& copy) const {
   if (copy.status.state() != wire::LEASE_STATE_ANNOUNCED) return copy.status.state();
   const std::optional<PeerStatus> peer = transport_.get_peer_status(enforcer.node);
-  const bool is_running =
-      enforcer.view.is_connected && peer && peer->is_responsive && !enforcer.has_command_timeout;
+  const bool is_running = enforcer.view.is_connected && peer && peer->is_responsive &&
+                          !enforcer.channel->has_command_timeout();
   return is_running ? wire::LEASE_STATE_ANNOUNCED : wire::LEASE_STATE_PENDING;
 }
 

@@ -1,5 +1,5 @@
 // A manager's connections to its own enforcers. It keeps a copy of each lease table, creates
-// nonces, batches commands, and gives every enforcer all known decisions before any command.
+// nonces, and gives every enforcer all known decisions before any command.
 // It also merges the enforcers' decisions, which another replica may have made.
 //
 // An enforcer without a link may have been shut down for good, so the pool depends on it only while
@@ -8,6 +8,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <set>
 #include <vector>
 
@@ -15,6 +16,7 @@
 #include "common/link.h"
 #include "common/transport.h"
 #include "lease/decision_table.h"
+#include "lease/enforcer_channel.h"
 #include "lease/enforcer_view.h"
 #include "lease/final_drop_counts.h"
 #include "lease/nonce.h"
@@ -23,8 +25,8 @@ namespace bifrost {
 
 class EnforcerPool {
  public:
-  using CommandResult = Result<wire::EnforcerResponse::CommandResult>;
-  using CommandCallback = std::function<void(CommandResult result)>;
+  using CommandResult = EnforcerChannel::CommandResult;
+  using CommandCallback = EnforcerChannel::CommandCallback;
   using LeasePredicate = std::function<bool(const Lease& lease, wire::LeaseState state)>;
 
   struct Callbacks {
@@ -99,10 +101,6 @@ class EnforcerPool {
     TimePoint expiry;
     bool has_link_moved = false;  // The link now has another enforcer, or none.
   };
-  struct PendingCommand {
-    CommandCallback on_done;
-    Timer timeout;
-  };
   struct Enforcer {
     NodeId node;
     EnforcerView view;
@@ -110,17 +108,12 @@ class EnforcerPool {
     std::map<std::string, LeaseCopy> leases;
     // Missing from the whole table of an enforcer that has not read its router's rules yet.
     std::map<std::string, LeaseCopy> unlisted_leases;
-    std::map<uint64_t, PendingCommand> pending_commands;
+    std::unique_ptr<EnforcerChannel> channel;
     FinalDropCounts final_drop_counts;  // Of the current connection.
     std::vector<std::string> missing_link_warnings;
-    wire::EnforcerRequest unsent_request;
-    size_t unsent_command_bytes = 0;
     bool has_links = false;
-    bool has_sent_whole_table = false;  // At least once since this process started.
-    bool needs_all_decisions = false;
-    bool has_command_timeout = false;          // Since its latest status.
+    bool has_sent_whole_table = false;         // At least once since this process started.
     bool has_sent_complete_decisions = false;  // At least once since this process started.
-    Timer send_timer;
     Timer history_timer;
   };
 
@@ -139,9 +132,8 @@ class EnforcerPool {
   void schedule_history(Enforcer& enforcer);
   void handle_response(Enforcer& enforcer, wire::EnforcerResponse& response);
   void handle_disconnection(Enforcer& enforcer);
-  void schedule_send(Enforcer& enforcer, Duration delay);
-  void send_request(Enforcer& enforcer);
-  static void complete_command(Enforcer& enforcer, uint64_t command_id, CommandResult result);
+  bool complete_request(const Enforcer& enforcer, wire::EnforcerRequest& request,
+                        bool needs_all_decisions) const;
   void add_affected_links(const Enforcer& enforcer, wire::LeaseStatus& status) const;
   wire::LeaseState get_state(const Enforcer& enforcer, const LeaseCopy& copy) const;
   wire::LeaseStatus get_status(const Enforcer& enforcer, const LeaseCopy& copy) const;
@@ -155,7 +147,7 @@ class EnforcerPool {
   DecisionTable decisions_;
   Duration hold_duration_{};
   std::map<std::string, Enforcer> enforcers_;
-  uint64_t next_command_id_;
+  uint64_t first_command_id_;
 };
 
 }  // namespace bifrost

@@ -8,16 +8,12 @@
 #include "common/metrics.h"
 #include "common/protocol_limits.h"
 #include "lease/lease_annotation.h"
+#include "lease/rule_merging.h"
 
 namespace bifrost {
 namespace {
 
-// A shared rule outlasts the lease that sets its rate by at most this, which is the time that the
-// enforcer has to replace the rate without a gap.
-constexpr Duration kRateHandoverTime = 2s;
-constexpr size_t kMaxLeaseCount = 20'000;
 constexpr size_t kMaxLeasedIncidentCount = 1024;  // For each requester.
-constexpr size_t kMaxLeaseTombstoneCount = 65'536;
 // So no rule gets less than a tenth of the policy's lowest rate.
 constexpr size_t kMaxRateSharingRuleCount = 10;
 
@@ -38,23 +34,6 @@ wire::LeaseState select_state(const Lease& lease, wire::PolicyMode mode, LeaseVe
       verdict == LeaseVerdict::kApproved ||
       (verdict == LeaseVerdict::kUndecided && mode == wire::POLICY_MODE_AUTOMATIC);
   return is_allowed ? wire::LEASE_STATE_PENDING : wire::LEASE_STATE_AWAITING_APPROVAL;
-}
-
-// Takes the lists' first networks first, so that the result stays ordered by frequency.
-std::vector<Prefix> merge_source_lists(const std::vector<const std::vector<Prefix>*>& lists) {
-  std::vector<Prefix> merged;
-  std::set<Prefix> seen;
-  size_t max_size = 0;
-  for (const auto* list : lists) max_size = std::max(max_size, list->size());
-  for (size_t rank = 0; rank < max_size; ++rank) {
-    for (const auto* list : lists) {
-      if (rank < list->size() && merged.size() < kMaxVerifiedSourceCount &&
-          seen.insert((*list)[rank]).second) {
-        merged.push_back((*list)[rank]);
-      }
-    }
-  }
-  return merged;
 }
 
 }  // namespace
@@ -119,7 +98,7 @@ std::optional<wire::LeaseStatus> LeaseTable::apply_grant(const LeaseGrant& grant
 
 std::optional<wire::LeaseStatus> LeaseTable::check_new_lease(const LeaseGrant& grant) const {
   const Lease& lease = grant.lease;
-  if (grant.nonce_time <= get_tombstone_time({lease.requester, lease.id})) {
+  if (grant.nonce_time <= tombstones_.get_time({lease.requester, lease.id})) {
     return make_refusal(lease, wire::REFUSAL_STALE_NONCE, "the nonce predates a withdrawal");
   }
   if (grant.latest_alert && decisions_.has_close_after(lease.requester, *grant.latest_alert)) {
@@ -139,89 +118,6 @@ std::optional<wire::LeaseStatus> LeaseTable::check_new_lease(const LeaseGrant& g
         fmt::format("the requester has reached its max_rules of {}", grant.max_requester_rules));
   }
   return std::nullopt;
-}
-
-std::optional<wire::LeaseStatus> LeaseTable::reserve_capacity(const Entry& entry) {
-  const Asn requester = entry.lease.requester;
-  if (entries_.size() >= kMaxLeaseCount && !entries_.contains(entry.lease.id)) {
-    const size_t own_count = requester_lease_counts_[requester];
-    if (std::ranges::max(requester_lease_counts_ | std::views::values) <= own_count + 1 ||
-        !preempt_lease(requester, list_lease_ids())) {
-      return make_refusal(entry.lease, wire::REFUSAL_CAPACITY, "the lease table is full");
-    }
-  }
-  if (!has_rule(entry.state)) return std::nullopt;
-  const auto rule = rule_leases_.find(get_rule_match(entry.lease));
-  if (rule == rule_leases_.end()) {
-    const size_t cost = get_rule_cost(get_rule_match(entry.lease));
-    if (rule_count_ + cost <= options_.max_rules || preempt_rules(requester, cost)) {
-      return std::nullopt;
-    }
-    return make_refusal(entry.lease, wire::REFUSAL_CAPACITY,
-                        fmt::format("{} of {} rules are in use, and the limit needs {}",
-                                    rule_count_, options_.max_rules, cost));
-  }
-  if (options_.is_router_wide || rule->second.size() < kMaxLeasesPerMatch ||
-      rule->second.contains(entry.lease.id) ||
-      preempt_lease(requester, {rule->second.begin(), rule->second.end()})) {
-    return std::nullopt;
-  }
-  return make_refusal(entry.lease, wire::REFUSAL_CAPACITY,
-                      fmt::format("{} leases already share this rule", kMaxLeasesPerMatch));
-}
-
-// Each preemption lowers the largest share involved, so two requesters never alternate.
-bool LeaseTable::preempt_rules(Asn requester, size_t cost) {
-  std::map<Asn, size_t> counts = requester_rule_counts_;
-  const size_t own_count = counts[requester] + cost;
-  std::set<RuleMatch> preempted;
-  for (size_t used_count = rule_count_; used_count + cost > options_.max_rules;) {
-    if (std::ranges::max(counts | std::views::values) <= own_count) return false;
-    const RuleMatch* selected = nullptr;
-    std::pair highest_rank(own_count, TimePoint::max());
-    for (const auto& [match, lease_ids] : rule_leases_) {
-      // A shared rule ranks with its smallest requester and its oldest lease.
-      std::pair rank(SIZE_MAX, TimePoint::max());
-      for (const std::string& lease_id : lease_ids) {
-        const Entry& entry = entries_.at(lease_id);
-        rank = {std::min(rank.first, counts[entry.lease.requester]),
-                std::min(rank.second, entry.first_nonce_time)};
-      }
-      if (rank <= highest_rank || preempted.contains(match)) continue;
-      highest_rank = rank;
-      selected = &match;
-    }
-    if (selected == nullptr) return false;
-    preempted.insert(*selected);
-    used_count -= get_rule_cost(*selected);
-    for (auto& [holder, count] : counts) {
-      if (has_requester(rule_leases_.at(*selected), holder)) count -= get_rule_cost(*selected);
-    }
-  }
-  for (const RuleMatch& match : preempted) {
-    for (const std::string& lease_id : list_lease_ids(match)) end_preempted_lease(lease_id);
-  }
-  return true;
-}
-
-bool LeaseTable::preempt_lease(Asn requester, const std::vector<std::string>& lease_ids) {
-  std::map<Asn, size_t> counts;
-  for (const std::string& lease_id : lease_ids) ++counts[find_lease(lease_id)->requester];
-  const std::string& selected = *std::ranges::max_element(lease_ids, {}, [&](const auto& lease_id) {
-    const Entry& entry = entries_.at(lease_id);
-    return std::pair(counts[entry.lease.requester], entry.first_nonce_time);
-  });
-  if (counts[find_lease(selected)->requester] <= counts[requester] + 1) return false;
-  end_preempted_lease(selected);
-  return true;
-}
-
-void LeaseTable::end_preempted_lease(const std::string& lease_id) {
-  static auto& counter = get_counter("preempted_leases_total",
-                                     "Leases that ended to make room for a smaller requester");
-  counter.Increment();
-  end_lease(make_refusal(*find_lease(lease_id), wire::REFUSAL_CAPACITY,
-                         "preempted by a requester that holds fewer rules"));
 }
 
 bool LeaseTable::has_requester(const std::set<std::string>& lease_ids, Asn requester) const {
@@ -320,22 +216,6 @@ void LeaseTable::erase_entry(const std::string& lease_id) {
   rule_leases_.erase(rule);
 }
 
-// A back end with count-only rules has the cost 1 for each rule.
-std::set<RuleMatch> LeaseTable::update_counting_rules(bool is_supported) {
-  for (const RuleMatch& match : changed_counting_matches_) {
-    if (!dry_run_leases_.contains(match)) counting_matches_.erase(match);
-  }
-  const size_t free_count = options_.max_rules - std::min(rule_count_, options_.max_rules);
-  const size_t rule_count = is_supported ? std::min(free_count, dry_run_leases_.size()) : 0;
-  while (counting_matches_.size() > rule_count) {
-    changed_counting_matches_.insert(counting_matches_.extract(counting_matches_.begin()));
-  }
-  for (auto next = dry_run_leases_.begin(); counting_matches_.size() < rule_count; ++next) {
-    if (counting_matches_.insert(next->first).second) changed_counting_matches_.insert(next->first);
-  }
-  return std::exchange(changed_counting_matches_, {});
-}
-
 size_t LeaseTable::get_rule_cost(const RuleMatch& rule_match) const {
   return options_.get_rule_cost ? options_.get_rule_cost(rule_match.filter) : 1;
 }
@@ -356,38 +236,17 @@ void LeaseTable::end_lease(const wire::LeaseStatus& final_status) {
 
 bool LeaseTable::withdraw_lease(const std::string& lease_id, Asn requester, TimePoint nonce_time,
                                 TimePoint now) {
-  const TombstoneKey key{requester, lease_id};
+  const WithdrawalTombstones::Key key{requester, lease_id};
   if (const auto entry = entries_.find(lease_id); entry != entries_.end()) {
     const Lease& lease = entry->second.lease;
     if (lease.requester != requester || nonce_time < entry->second.first_nonce_time) return false;
     end_lease(to_wire(lease, wire::LEASE_STATE_WITHDRAWN, "withdrawn by the requester"));
-    add_tombstone(key, now, now);
-  } else if (nonce_time > get_tombstone_time(key)) {
+    tombstones_.add_tombstone(key, now, now);
+  } else if (nonce_time > tombstones_.get_time(key)) {
     // A repeated or delayed withdrawal must not reject the orders that followed it.
-    add_tombstone(key, std::min(now, nonce_time + kNonceLifetime), now);
+    tombstones_.add_tombstone(key, std::min(now, nonce_time + kNonceLifetime), now);
   }
   return true;
-}
-
-void LeaseTable::add_tombstone(const TombstoneKey& key, TimePoint time, TimePoint now) {
-  if (time < now - kMaxRuleLifetime) return;
-  tombstone_order_.erase({std::exchange(tombstones_[key], time), key});
-  tombstone_order_.emplace(time, key);
-  // A tombstone lasts as long as a rule can, because restore_leases() consults it too.
-  while (tombstones_.size() > kMaxLeaseTombstoneCount ||
-         tombstone_order_.begin()->first < now - kMaxRuleLifetime) {
-    const auto oldest = tombstone_order_.extract(tombstone_order_.begin());
-    const auto& [oldest_time, oldest_key] = oldest.value();
-    evicted_tombstone_times_[oldest_key.first] = oldest_time;
-    tombstones_.erase(oldest_key);
-  }
-}
-
-TimePoint LeaseTable::get_tombstone_time(const TombstoneKey& key) const {
-  const auto tombstone = tombstones_.find(key);
-  if (tombstone != tombstones_.end()) return tombstone->second;
-  const auto evicted = evicted_tombstone_times_.find(key.first);
-  return evicted == evicted_tombstone_times_.end() ? TimePoint::min() : evicted->second;
 }
 
 void LeaseTable::terminate_lease(const std::string& lease_id, const std::string& detail) {
@@ -594,70 +453,16 @@ RuleMatch LeaseTable::get_counting_match(const Lease& lease) const {
   return match;
 }
 
-// A link without a bit rate leaves a router-wide rule without one.
-void LeaseTable::add_bit_rate(const std::set<std::string>& lease_ids, size_t link_count,
-                              Rule& rule) const {
-  std::map<std::pair<LinkId, Direction>, const Entry*> strictest_entries;
-  for (const std::string& lease_id : lease_ids) {
-    const Entry& entry = entries_.at(lease_id);
-    if (!entry.lease.bit_rate) continue;
-    const Entry*& strictest =
-        strictest_entries[{entry.lease.match.link, entry.lease.match.direction}];
-    if (strictest == nullptr || std::pair(entry.lease.bit_rate, strictest->expiry) <
-                                    std::pair(strictest->lease.bit_rate, entry.expiry)) {
-      strictest = &entry;
-    }
-  }
-  if (strictest_entries.size() < link_count) return;
-  BitRate sum;
-  for (const auto& [link, entry] : strictest_entries) {
-    sum += entry->lease.bit_rate.value_or(BitRate{});
-    rule.expiry = std::min(rule.expiry, entry->expiry + kRateHandoverTime);
-  }
-  rule.bit_rate = std::min(sum, kMaxRuleBitRate);
-}
-
 std::optional<Rule> LeaseTable::build_rule(const RuleMatch& rule_match) const {
   if (rule_match.is_count_only && !counting_matches_.contains(rule_match)) return std::nullopt;
   const std::set<std::string> lease_ids = list_lease_ids(rule_match);
   if (lease_ids.empty()) return std::nullopt;
-  Rule rule{.match = rule_match, .expiry = TimePoint::min()};
-  std::map<std::pair<LinkId, Direction>, const Entry*> strictest_entries;
-  for (const std::string& lease_id : lease_ids) {
-    const Entry& entry = entries_.at(lease_id);
-    rule.expiry = std::max(rule.expiry, entry.expiry);
-    const Entry*& strictest =
-        strictest_entries[{entry.lease.match.link, entry.lease.match.direction}];
-    // Of equal rates, the later expiry wins.
-    if (strictest == nullptr || std::pair(entry.get_total_rate().pps, strictest->expiry) <
-                                    std::pair(strictest->get_total_rate().pps, entry.expiry)) {
-      strictest = &entry;
-    }
-  }
-  ClientClasses classes;
-  std::vector<const std::vector<Prefix>*> source_lists;
-  for (const auto& [link, entry] : strictest_entries) {
-    rule.rate = std::min(rule.rate + entry->lease.rate, kMaxRuleRate);
-    rule.mean_length = std::max(rule.mean_length, entry->lease.mean_length);
-    rule.expiry = std::min(rule.expiry, entry->expiry + kRateHandoverTime);
-    const ClientClasses added = entry->lease.classes.value_or(ClientClasses{});
-    classes.retransmitted_rate =
-        std::min(classes.retransmitted_rate + added.retransmitted_rate, kMaxRuleRate);
-    classes.verified_rate = std::min(classes.verified_rate + added.verified_rate, kMaxRuleRate);
-    if (added.verified_rate.pps > 0 && entry->verified_sources) {
-      source_lists.push_back(entry->verified_sources.get());
-    }
-  }
-  for (const auto& [link, entry] : strictest_entries) {
-    if (entry->lease.mean_length == 0) rule.mean_length = 0;
-  }
-  classes.verified_sources = merge_source_lists(source_lists);
-  if (classes != ClientClasses{}) rule.classes = std::move(classes);
-  add_bit_rate(lease_ids, strictest_entries.size(), rule);
+  LeaseEntries entries;
+  for (const std::string& lease_id : lease_ids) entries.emplace_back(entries_.at(lease_id));
+  Rule rule = merge_leases(rule_match, entries);
   // A restart removes a count-only rule, and the next order restores it.
   if (options_.is_router_wide || rule_match.is_count_only) return rule;
-  for (const std::string& lease_id : lease_ids) {
-    const Entry& entry = entries_.at(lease_id);
+  for (const LeaseEntry& entry : entries) {
     rule.annotations.push_back(format_annotation({entry.lease, entry.expiry - rule.expiry}));
   }
   return rule;

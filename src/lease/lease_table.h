@@ -11,13 +11,13 @@
 
 #include <functional>
 #include <map>
-#include <memory>
 #include <set>
 #include <tuple>
 #include <vector>
 
 #include "lease/decision_table.h"
-#include "lease/lease.h"
+#include "lease/lease_entry.h"
+#include "lease/withdrawal_tombstones.h"
 
 namespace bifrost {
 
@@ -96,9 +96,6 @@ class LeaseTable {
 
   RuleMatch get_rule_match(const Lease& lease) const;
   RuleMatch get_counting_match(const Lease& lease) const;
-  // On one link, the lease with the lowest total rate applies whole: its own rate, its classes and
-  // its verified sources. So does the lowest bit rate. A router-wide rule has the sum of each of
-  // its links' rates.
   std::optional<Rule> build_rule(const RuleMatch& rule_match) const;
   std::vector<RuleMatch> list_rule_matches() const;
   const DecisionTable& get_decisions() const { return decisions_; }
@@ -109,24 +106,8 @@ class LeaseTable {
   const LeaseTableOptions& get_options() const { return options_; }
 
  private:
-  struct Entry {
-    Lease lease;
-    wire::PolicyMode mode = wire::POLICY_MODE_AUTOMATIC;
-    wire::LeaseState state = wire::LEASE_STATE_PENDING;
-    TimePoint first_nonce_time = TimePoint::min();
-    TimePoint last_nonce_time = TimePoint::min();
-    TimePoint expiry;
-    std::shared_ptr<const std::vector<Prefix>> verified_sources;  // May be null.
-    PacketRate requested_rate = lease.rate;
-    PacketRate unshared_rate = lease.rate;
-
-    PacketRate get_total_rate() const { return bifrost::get_total_rate(lease.rate, lease.classes); }
-    bool needs_new_approval = false;       // See LeaseGrant.
-    uint64_t first_grant_id = 0;           // See LeaseStatus.
-    bool is_requested_rate_known = false;  // An annotation has only the rule's rate.
-  };
+  using Entry = LeaseEntry;
   using RateGroup = std::tuple<Asn, std::string, LinkId, Direction, Prefix>;
-  using TombstoneKey = std::pair<Asn, std::string>;
 
   std::optional<wire::LeaseStatus> apply_grant(const LeaseGrant& grant, TimePoint now);
   std::optional<wire::LeaseStatus> check_new_lease(const LeaseGrant& grant) const;
@@ -147,12 +128,9 @@ class LeaseTable {
   std::optional<wire::LeaseStatus> admit_entry(Entry entry, TimePoint now);
   // Applies each lease's current verdict. Returns true if a close ended a lease.
   bool apply_verdicts(TimePoint now);
-  void add_bit_rate(const std::set<std::string>& lease_ids, size_t link_count, Rule& rule) const;
   void insert_entry(const Entry& entry);
   void erase_entry(const std::string& lease_id);
   void end_lease(const wire::LeaseStatus& final_status);
-  void add_tombstone(const TombstoneKey& key, TimePoint time, TimePoint now);
-  TimePoint get_tombstone_time(const TombstoneKey& key) const;
 
   LeaseTableOptions options_;
   DecisionTable decisions_;
@@ -166,10 +144,7 @@ class LeaseTable {
   std::map<Asn, size_t> requester_rule_counts_;
   std::map<RateGroup, std::set<std::string>> rate_groups_;  // The leases that have a rule.
   std::set<std::pair<TimePoint, std::string>> expiries_;
-  std::map<TombstoneKey, TimePoint> tombstones_;
-  std::set<std::pair<TimePoint, TombstoneKey>> tombstone_order_;
-  // Time of each requester's newest evicted tombstone; it applies to all of its leases.
-  std::map<Asn, TimePoint> evicted_tombstone_times_;
+  WithdrawalTombstones tombstones_;
   std::map<Asn, std::set<std::string>> leased_incident_ids_;  // Of ended leases, until closed.
   std::vector<LeaseChange> changes_;
 };
