@@ -6,26 +6,15 @@
 
 #include <functional>
 
-#include "common/token_bucket.h"
 #include "incident/findings/entry_record.h"
 #include "incident/findings/incident_view.h"
 #include "incident/leasing/lease_controller.h"
 #include "incident/planning/aggregate_scope.h"
 #include "incident/planning/enclosing_rules.h"
-#include "incident/sampling/offered_sample_queue.h"
-#include "incident/sampling/round_sender.h"
-#include "incident/sampling/victim_monitor.h"
-#include "roster/roster.h"
+#include "incident/scheduling/round_scheduler.h"
+#include "incident/scheduling/signature_memory.h"
 
 namespace bifrost {
-
-struct DriverEnvironment {
-  EventLoop& loop;
-  const RosterHolder& roster;
-  Requester& requester;
-  ProbeClient& probes;
-  Asn local_asn;
-};
 
 // None of these may destroy the driver during the call.
 struct DriverCallbacks {
@@ -55,7 +44,7 @@ class IncidentDriver {
   void notify_samples_offered();
 
   const IncidentSettings& get_settings() const { return settings_; }
-  const SampleStream& get_victim_stream() const { return own_stream_; }
+  const SampleStream& get_victim_stream() const { return streams_.own; }
   const NormalTraffic& get_normal_traffic() const { return profile_.normal; }
   const LeaseSet& get_leases() const { return leases_; }
   const AggregateScope& get_aggregate_scope() const { return aggregate_scope_; }
@@ -73,20 +62,10 @@ class IncidentDriver {
   void resume_steps();
   void run_step();
   void advance_stream(SampleStream& stream);
-  bool has_recent_recovery() const;
-  bool has_unlimited_failures() const;
-  bool is_urgent() const;
-  bool is_urgent(const SampleStream& stream) const;
-  TimePoint get_history_due_time() const;
-  TimePoint get_due_time(const SampleStream& stream) const;
-  size_t get_member_count() const { return environment_.roster.get()->get_members().size(); }
-  std::set<Asn> get_status_members() const;
-  std::vector<DirectedLink> list_hiding_links() const;
 
   void measure_victim(SampleStream* stream);
   void handle_measurement(SampleStream* stream, Measurement measurement);
   void update_profile(VictimProfile profile, bool is_complete);
-  void detect_rise(const Measurement& measurement);
   void sample_hiding_links();
   // Labels `samples`, which become the unsent ones of `stream`.
   void collect_samples(SampleStream& stream, WeightedSamples samples);
@@ -95,8 +74,6 @@ class IncidentDriver {
   bool resume_round();
   void start_status_round();
   RoundRequest build_request(bool has_priority) const;
-  TimePoint get_limited_flood_time(const TrafficFilter& filter) const;
-  EarlierFlood get_earlier_flood(const SampleStream& stream) const;
   bool may_send_limit_request() const;
   void record_round_start(SampleStream& stream);
 
@@ -106,7 +83,7 @@ class IncidentDriver {
   CountFinder make_count_finder() const;
   FloodFigures get_figures() const;
   double get_sought_pps() const;
-  bool reconcile_limits();
+  bool reconcile_limits(const SampleStream* logged_stream = nullptr);
 
   DriverEnvironment environment_;
   EventLoop& loop_;
@@ -120,13 +97,7 @@ class IncidentDriver {
   Measurement victim_;  // The latest one that a probe answered, without samples.
   VictimProfile profile_;
   VictimCapacity capacity_;
-  SampleStream own_stream_{SampleSource::kVictim};
-  SampleStream offered_stream_{SampleSource::kOffered};
-  SampleStream history_stream_{SampleSource::kHistory};
-  SampleStream link_stream_{SampleSource::kLinks, RoundSchedule(kLinkRoundBackoffFactor)};
-  // Of streams that are due at the same time, the first one goes first.
-  const std::array<SampleStream*, 4> streams_{&own_stream_, &offered_stream_, &history_stream_,
-                                              &link_stream_};
+  SampleStreams streams_;
   LinkCounts counts_;
   RoundSender rounds_{loop_, environment_.requester, environment_.roster, environment_.local_asn};
   LeaseController lease_controller_;
@@ -138,29 +109,18 @@ class IncidentDriver {
   bool has_harmful_rule_ = false;  // The latest plan has withheld one.
 
   // When to send what.
-  SampleStream* latest_stream_ = &own_stream_;
-  bool has_unexplained_flood_ = true;
-  std::optional<double> mean_victim_pps_;        // Since its latest step.
-  TimePoint signature_time_ = TimePoint::min();  // The latest sign of a flood with one.
-  TimePoint rise_time_ = TimePoint::min();
-  TimePoint recovery_time_ = TimePoint::min();  // When an unreached member answered a round.
-  bool awaits_recovered_member_ = false;
-  TokenBucket reset_budget_;
+  const ObservationSet observations_{settings_, streams_, victim_, leases_};
+  RoundScheduler scheduler_{environment_, observations_, monitor_, rounds_, offered_samples_};
+  SignatureMemory signatures_{observations_, start_time_};
+  SampleStream* latest_stream_ = &streams_.own;
   TimePoint link_sample_time_ = start_time_;
-  HistoryQueue history_{start_time_ - kMaxSampledDuration};
-  bool has_history_name_ = false;             // A round of the history has named an entry.
-  TimePoint measurement_time_ = start_time_;  // When a probe of the victim last answered.
-  TimePoint urgent_time_ = start_time_;       // Later samples are from known entries.
   TimePoint next_poll_time_;
-  TimePoint next_evaluation_time_;
-  TimePoint last_round_time_;
   TimePoint sampling_deadline_ = TimePoint::min();
   bool is_awaiting_reply_ = false;
   Timer step_timer_;
 
   bool has_probes_ = false;
   bool has_reachable_probe_ = false;
-  bool has_requested_profile_ = false;  // A probe has answered a measurement that asks for it.
   std::optional<bool> is_impaired_;
   TimePoint verdict_time_ = TimePoint::min();  // Like `flood_time_`, but also without a limit.
   TimePoint flood_time_ = TimePoint::min();

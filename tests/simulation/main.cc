@@ -30,6 +30,7 @@ struct Options {
   std::filesystem::path scenario_file;
   std::filesystem::path output_directory;
   bool shows_logs = false;
+  bool shows_debug_logs = false;
 };
 
 // The sums over all schedules that were played.
@@ -130,6 +131,7 @@ void record_result(const Options& options, const ScheduleList& list, const RunId
 Result<> run_schedules(const Options& options) {
   use_scenario_time_in_logs();
   if (!options.shows_logs) spdlog::set_level(spdlog::level::off);
+  if (options.shows_debug_logs) spdlog::set_level(spdlog::level::debug);
   if (!options.scenario_file.empty()) BIFROST_TRY(lab::load_scenario(options.scenario_file));
   ScheduleList list;
   if (!options.list_file.empty()) {
@@ -229,6 +231,7 @@ int main(int argc, char** argv) {
   app.add_option("--output-directory", options.output_directory,
                  "Write each seed's scenario and history here");
   app.add_flag("--log", options.shows_logs, "Print the daemons' log lines");
+  app.add_flag("--debug", options.shows_debug_logs, "Also print each round's groups and verdicts");
   bifrost::set_command_action(app, [&] { return bifrost::simulation::run_schedules(options); });
   return bifrost::run_command_line(app, argc, argv);
 }

@@ -25,8 +25,9 @@ struct PlanInput {
   TimePoint now;
   std::set<LimitKey> narrowed_rules;  // These replace no host rule.
   VictimCapacity capacity;
-  TrafficRate delivered;  // The victim's latest count.
-  VictimLoad load;        // plan_limits() derives it from the rest.
+  TrafficRate delivered;                        // The victim's latest count.
+  VictimLoad load;                              // plan_limits() derives it from the rest.
+  const SampleStream* logged_stream = nullptr;  // Its round has just ended.
 };
 
 // A member can report thousands of entries, so no step for one entry iterates over all leases.

@@ -7,6 +7,7 @@
 #include "incident/planning/link_overrides.h"
 #include "incident/planning/observations.h"
 #include "incident/planning/rate_allocation.h"
+#include "incident/planning/round_log.h"
 #include "incident/planning/rule_selection.h"
 #include "incident/planning/victim_load.h"
 
@@ -187,6 +188,7 @@ void assess_entry(const PlanInput& input, const LeaseIndex& lease_index, Verdict
     assessment.stream = &stream;
     assessment.is_current = stream.source == SampleSource::kVictim;
     assessment.newest_incomplete_time = evidence.newest_incomplete_time;
+    if (&stream == input.logged_stream) log_assessment(input.settings, entry.key, assessment);
     if (decision.is_flood()) {
       assessment.flood_time = get_flood_time(assessment, evidence);
       verdicts.flood_time = std::max(verdicts.flood_time, assessment.flood_time);

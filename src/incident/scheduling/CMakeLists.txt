@@ -1,0 +1,1 @@
+bifrost_add_module(scheduling bifrost_planning)

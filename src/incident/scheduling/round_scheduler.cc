@@ -1,0 +1,221 @@
+#include "incident/scheduling/round_scheduler.h"
+
+#include <cmath>
+
+#include "common/protocol_limits.h"
+#include "incident/scheduling/hiding_links.h"
+#include "trace/surveying_requester.h"
+
+namespace bifrost {
+namespace {
+
+constexpr Duration kMinEvaluationInterval = from_seconds(3600 / kMaxEvaluationsPerHour);
+constexpr uint64_t kMinDiscoveryRoundCount = 4;
+// Bound the rounds that erratic rates or a flapping member can cause.
+constexpr double kBackoffResetBurst = 3;
+constexpr double kBackoffResetsPerSecond = 1.0 / 10;
+constexpr double kRiseDeviations = 4;
+constexpr double kMeanRateGain = 0.05;  // Per poll.
+// Samples show the effect of new limits only after this time. See journal/incident-latency.md.
+constexpr Duration kLimitSettlingTime = 1s;
+constexpr Duration kHistoryRoundInterval = 700ms;
+
+}  // namespace
+
+RoundScheduler::RoundScheduler(const DriverEnvironment& environment,
+                               const ObservationSet& observations, const VictimMonitor& monitor,
+                               RoundSender& rounds, const OfferedSampleQueue& offered_samples)
+    : environment_(environment),
+      observations_(observations),
+      monitor_(monitor),
+      rounds_(rounds),
+      offered_samples_(offered_samples),
+      reset_budget_(kBackoffResetBurst, loop_.now()) {
+  history_.add_range(start_time_ - kMaxFloodSampleAge, start_time_ - kMaxSampledDuration);
+}
+
+void RoundScheduler::advance_time() {
+  if (is_urgent()) urgent_time_ = loop_.now();
+  history_.remove_expired(loop_.now());
+}
+
+bool RoundScheduler::has_recent_recovery() const {
+  return recovery_time_ > loop_.now() - kEvidenceWindow;
+}
+
+// True if a link without a limit has failed handshakes. A crowd may hide its flood now.
+bool RoundScheduler::has_unlimited_failures() const {
+  const auto is_unlimited = [&](const ConfirmedEntry& entry) {
+    return entry.key.kind == EntryKind::kIngress &&
+           std::ranges::any_of(entry.traffic, &LinkTraffic::incomplete_count) &&
+           leases_.find_link_leases(entry.key.link).empty();
+  };
+  return std::ranges::any_of(streams_.own.found.entries, is_unlimited) ||
+         std::ranges::any_of(streams_.history.found.entries, is_unlimited);
+}
+
+bool RoundScheduler::is_urgent() const {
+  const bool may_have_unknown_leases =
+      rounds_.get_round_count() < kMinDiscoveryRoundCount && !rounds_.get_unreached().empty();
+  return !has_named_entry_ || has_unexplained_flood_ || may_have_unknown_leases ||
+         leases_.lacks_evidence() || rise_time_ > loop_.now() - kEvidenceWindow;
+}
+
+bool RoundScheduler::is_urgent(const SampleStream& stream) const {
+  if (stream.source == SampleSource::kLinks && has_recent_recovery()) return true;
+  // A probe that has just returned has no samples yet.
+  if (&stream == &streams_.own && has_recent_recovery() && !victim_.is_complete) return true;
+  if (stream.source != SampleSource::kOffered) return is_urgent();
+  return !has_named_entry_ || !victim_.is_complete || victim_.offered_pps == 0;
+}
+
+// The history is urgent if the present shows no flood, or a member has just recovered.
+TimePoint RoundScheduler::get_history_due_time() const {
+  if (monitor_.is_measuring() || rounds_.get_round_count() == 0 || !victim_.is_available ||
+      !has_requested_profile_ || history_.is_empty()) {
+    return TimePoint::max();
+  }
+  const Duration interval = has_named_entry_ && !has_recent_recovery() ? kHistoryRoundInterval : 0s;
+  return std::max(start_time_, streams_.history.schedule.get_last_round_time()) + interval;
+}
+
+TimePoint RoundScheduler::get_due_time(const SampleStream& stream) const {
+  if (stream.unsent_samples || stream.window.awaits_second_lookup()) return TimePoint::min();
+  bool has_samples = !stream.is_collecting;
+  switch (stream.source) {
+    case SampleSource::kVictim:
+      has_samples = !monitor_.is_measuring();
+      break;
+    case SampleSource::kOffered:
+      // In a large alliance, a round right after the first would cost much and find the same.
+      has_samples = has_samples && offered_samples_.get_size() > 0 &&
+                    (get_member_count() < kMinSurveyMemberCount || is_urgent(stream) ||
+                     loop_.now() >= start_time_ + kEvidenceWindow);
+      break;
+    case SampleSource::kHistory:
+      return get_history_due_time();
+    case SampleSource::kLinks:
+      has_samples = has_samples && !get_hiding_links().empty();
+      break;
+  }
+  return has_samples ? stream.schedule.get_due_time(is_urgent(stream), get_member_count())
+                     : TimePoint::max();
+}
+
+TimePoint RoundScheduler::get_earliest_round_time() const {
+  return std::max(next_evaluation_time_, rounds_.get_pacer().get_earliest_round_time());
+}
+
+TimePoint RoundScheduler::get_status_round_time() const {
+  const size_t member_count = get_status_members().size();
+  return member_count == 0 ? TimePoint::max()
+                           : last_round_time_ + get_status_interval(member_count);
+}
+
+std::set<Asn> RoundScheduler::get_status_members() const {
+  std::set<Asn> members;
+  for (const auto& [key, lease] : leases_.get_leases()) members.insert(key.link.asn);
+  // A status query also shows when the member behind a boundary, or a victim's probe, recovers.
+  if ((has_unexplained_flood_ || !victim_.is_complete) && !rounds_.get_unreached().empty()) {
+    members.insert(environment_.local_asn);
+  }
+  return members;
+}
+
+std::vector<DirectedLink> RoundScheduler::get_hiding_links() const {
+  return list_hiding_links(observations_, environment_.local_asn, environment_.probes.get_links(),
+                           has_recent_recovery());
+}
+
+bool RoundScheduler::has_priority(const SampleStream& stream) const {
+  return is_urgent(stream) && stream.schedule.expects_progress();
+}
+
+size_t RoundScheduler::get_sample_count(const SampleStream& stream) const {
+  if (&stream == &streams_.offered) return stream.schedule.get_sample_count(is_urgent(stream));
+  // The history may be all that shows a small entry of a flood that has paused or moved.
+  const bool is_thorough =
+      is_urgent() || (&stream == &streams_.history &&
+                      (has_history_name_ || has_recent_recovery() || has_unlimited_failures()));
+  return stream.schedule.get_sample_count(is_thorough);
+}
+
+void RoundScheduler::record_measurement(const SampleStream* stream, const Measurement& measurement,
+                                        double sought_pps) {
+  has_requested_profile_ |= stream == &streams_.own && measurement.is_available;
+  if (measurement.is_available) {
+    const TimePoint now = loop_.now();
+    const TimePoint previous_time = std::exchange(measurement_time_, now);
+    if (previous_time < now - kMaxSampledDuration) {
+      history_.add_range(std::max(previous_time - kHistoryStep, now - kMaxFloodSampleAge), now);
+      urgent_time_ = now;
+    }
+  }
+  detect_rise(measurement, sought_pps);
+}
+
+// A new entry, a pulse or a changed signature shows first as a rise at the victim.
+void RoundScheduler::detect_rise(const Measurement& measurement, double sought_pps) {
+  const double pps = measurement.offered_pps;
+  const double change_pps = pps - mean_victim_pps_.value_or(pps);
+  const double noise_pps =
+      kRiseDeviations * pps / std::sqrt(std::max(1.0, measurement.packet_count));
+  const bool is_step = std::abs(change_pps) > std::max(sought_pps, noise_pps);
+  mean_victim_pps_ = is_step ? pps : pps - (1 - kMeanRateGain) * change_pps;
+  if (!is_step || change_pps < 0) return;
+  const TimePoint now = loop_.now();
+  const bool is_new_rise = std::exchange(rise_time_, now) < now - kMaxSampledDuration;
+  if (is_new_rise && reset_budget_.take_token(kBackoffResetsPerSecond, now)) {
+    streams_.own.schedule.reset_backoff();
+  }
+}
+
+void RoundScheduler::record_plan(bool has_named_entry, bool has_unexplained_flood) {
+  has_named_entry_ = has_named_entry;
+  has_unexplained_flood_ = has_unexplained_flood;
+}
+
+void RoundScheduler::record_round_start(SampleStream& stream) {
+  last_round_time_ = loop_.now();
+  stream.schedule.record_round(last_round_time_);
+  next_evaluation_time_ = last_round_time_ + kMinEvaluationInterval;
+}
+
+void RoundScheduler::record_round_outcome(SampleStream& stream, const RoundOutcome& outcome,
+                                          bool has_new_name) {
+  has_history_name_ |= has_new_name && &stream == &streams_.history;
+  if (has_new_name && &stream == &streams_.own && !has_unexplained_flood_ &&
+      outcome.unreached.empty()) {
+    // Another round now would find the same entries, and delay other incidents' first rounds.
+    stream.schedule.defer_rounds(outcome.start_time + kLimitSettlingTime);
+  } else if (has_new_name) {
+    stream.schedule.reset_backoff();
+  } else if (!outcome.is_update && has_named_entry_) {
+    next_evaluation_time_ = std::max(
+        next_evaluation_time_, outcome.start_time + get_min_repeat_interval(get_member_count()));
+  }
+}
+
+void RoundScheduler::handle_recoveries() {
+  const auto restart_stream = [&](SampleStream& stream) {
+    stream.schedule.request_round();
+    if (!rounds_.get_pacer().is_congested()) stream.schedule.reset_backoff();
+  };
+  // The member that has recovered may have an entry.
+  if (rounds_.take_recovery() && reset_budget_.take_token(kBackoffResetsPerSecond, loop_.now())) {
+    awaits_recovered_member_ = true;
+    restart_stream(streams_.own);
+    restart_stream(streams_.links);
+  }
+  // Further samples are useless while the member answers only status queries.
+  if (!rounds_.take_traced_recovery()) return;
+  if (awaits_recovered_member_ || !rounds_.get_pacer().is_congested()) {
+    history_.add_range(loop_.now() - kMaxFloodSampleAge, urgent_time_);
+  }
+  if (std::exchange(awaits_recovered_member_, false)) {
+    recovery_time_ = loop_.now();
+    restart_stream(streams_.links);
+  }
+}
+
+}  // namespace bifrost
