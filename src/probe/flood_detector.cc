@@ -1,8 +1,12 @@
 #include "probe/flood_detector.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cmath>
 #include <set>
+
+#include "common/metrics.h"
 
 namespace bifrost {
 namespace {
@@ -149,6 +153,21 @@ std::map<Prefix, Aggregate> aggregate_prefixes(const std::map<Prefix, Aggregate>
 }
 
 }  // namespace
+
+wire::FloodAlert report_flood(const DetectedFlood& flood, const std::string& counter_name) {
+  spdlog::warn("detected a flood of {:.0f} packets/s ({}): {}", flood.rate.pps, flood.reason,
+               flood.filter);
+  get_counter(counter_name, "Alerts from the built-in detector.",
+              {{"reason", std::string(flood.reason)}})
+      .Increment();
+  wire::FloodAlert alert;
+  *alert.mutable_filter() = to_wire(flood.filter);
+  alert.set_observed_pps(flood.rate.pps);
+  alert.set_observed_bps(flood.bit_rate.bps);
+  alert.mutable_dominant_vectors()->Assign(flood.dominant_vectors.begin(),
+                                           flood.dominant_vectors.end());
+  return alert;
+}
 
 FloodDetector::FloodDetector(const DetectorOptions& options, const FloodEvidence& evidence)
     : evidence_(evidence),

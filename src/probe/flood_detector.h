@@ -52,6 +52,9 @@ struct DetectedFlood {
   BitRate bit_rate;
 };
 
+// Logs `flood`, counts it in `counter_name`, and returns its alert without a time or holds.
+wire::FloodAlert report_flood(const DetectedFlood& flood, const std::string& counter_name);
+
 // What a threshold counts: packets, or the bits that they occupy on a link.
 enum class RateUnit : uint8_t { kPackets, kLineBits };
 

@@ -4,7 +4,7 @@
 #include <numeric>
 #include <set>
 
-#include "probe/flow_queries.h"
+#include "probe/handshake_monitor.h"
 #include "profile/labels.h"
 
 namespace bifrost {
@@ -70,9 +70,10 @@ std::optional<double> FloodEvidence::find_normal_frame_size(const TrafficFilter&
 }
 
 HandshakeEvidence FloodEvidence::judge_handshakes(const TrafficFilter& filter) const {
-  HandshakeMonitor& handshakes = sampler_.get_handshakes();
-  handshakes.update_trackers();
-  const HandshakeTracker& tracker = handshakes.get_tracker(direction_);
+  HandshakeMonitor* handshakes = sampler_.find_handshakes();
+  if (handshakes == nullptr) return HandshakeEvidence::kNone;
+  handshakes->update_trackers();
+  const HandshakeTracker& tracker = handshakes->get_tracker(direction_);
   const TimePoint end = tracker.get_known_through();
   std::vector<std::pair<TimePoint, bool>> outcomes;
   std::set<std::optional<uint16_t>> served_ports;
@@ -107,17 +108,20 @@ HandshakeEvidence FloodEvidence::judge_handshakes(const TrafficFilter& filter) c
 }
 
 bool FloodEvidence::awaits_handshakes(const TrafficFilter& filter, TimePoint time) const {
-  return profiles_.get_table(direction_).are_answers_visible(filter.destination) &&
-         sampler_.get_handshakes().get_tracker(direction_).get_known_through() < time;
+  HandshakeMonitor* handshakes = sampler_.find_handshakes();
+  return handshakes != nullptr &&
+         profiles_.get_table(direction_).are_answers_visible(filter.destination) &&
+         handshakes->get_tracker(direction_).get_known_through() < time;
 }
 
 bool FloodEvidence::has_unsolicited_replies(const TrafficFilter& filter, PacketRate rate) const {
   const bool is_dns = filter.vector == wire::VECTOR_DNS_RESPONSE;
   if (!is_dns && filter.vector != wire::VECTOR_TCP_SYN_ACK) return false;
-  if (!profiles_.get_table(direction_).are_answers_visible(filter.destination)) return false;
-  const RateTable& reverse_table = monitor_.get_rate_table(kDirections[1 - direction_]);
+  if (reverse_rates_ == nullptr ||
+      !profiles_.get_table(direction_).are_answers_visible(filter.destination))
+    return false;
   double request_count = 0;
-  for (const RateSlice& slice : reverse_table.get_recent_slices(kRequestWindow)) {
+  for (const RateSlice& slice : reverse_rates_->get_recent_slices(kRequestWindow)) {
     if (!slice.is_complete) return false;
     request_count +=
         is_dns ? slice.max_request_counts.dns_query_count : slice.max_request_counts.syn_count;
@@ -135,7 +139,7 @@ double FloodEvidence::find_distributed_fraction(const TrafficFilter& filter, Tim
   double total_size = 0;
   std::map<IpAddress, double> source_sizes;
   std::vector<RetainedSample> samples = draw_samples(filter, start);
-  label_link_flows(sampler_.get_recorders(), direction_, /*duration=*/0s, samples);
+  sampler_.label_flows(direction_, /*duration=*/0s, samples);
   for (const RetainedSample& retained : samples) {
     const DigestInput& input = retained.sample.input;
     const double size = kFramingSize + input.get_packet_size();
@@ -184,13 +188,16 @@ bool FloodEvidence::has_signature(const TrafficFilter& filter, TimePoint start,
   for (ObservedPacket& packet : packets) packet.weight_pps = rate.pps / double(packets.size());
   const std::vector<TrafficGroup> groups =
       label_samples({.filter = filter, .samples = packets, .normal = normal});
-  const HandshakeTracker& tracker = sampler_.get_handshakes().get_tracker(direction_);
+  HandshakeMonitor* handshakes = sampler_.find_handshakes();
   return std::ranges::any_of(groups, [&](const TrafficGroup& group) {
     // A crowd may come from a few new prefixes.
     if (!group.is_signature || !group.filter.pattern.sources.empty()) return false;
     bool is_answered = false;
-    tracker.visit_joined_syns(
-        [&](const RetainedSample& syn) { is_answered |= syn.matches(group.filter); });
+    if (handshakes != nullptr) {
+      handshakes->get_tracker(direction_).visit_joined_syns([&](const RetainedSample& syn) {
+        is_answered |= syn.matches(group.filter);
+      });
+    }
     return !is_answered && count_sources(packets, group.filter) >= kMinFloodSourceCount;
   });
 }
@@ -198,9 +205,10 @@ bool FloodEvidence::has_signature(const TrafficFilter& filter, TimePoint start,
 std::vector<RetainedSample> FloodEvidence::draw_samples(const TrafficFilter& filter,
                                                         TimePoint start) const {
   SampleCandidates candidates(kMaxJudgedPacketCount);
-  sampler_.visit_samples(direction_, start, TimePoint::max(), [&](const RetainedSample& retained) {
-    if (retained.matches(filter)) candidates.add_sample(retained);
-  });
+  sampler_.visit_retained_samples(direction_, start, TimePoint::max(),
+                                  [&](const RetainedSample& retained) {
+                                    if (retained.matches(filter)) candidates.add_sample(retained);
+                                  });
   return candidates.take_samples();
 }
 

@@ -5,7 +5,6 @@
 #include <optional>
 
 #include "common/bit_rate.h"
-#include "probe/packet_sampler.h"
 #include "probe/profile_keeper.h"
 #include "probe/traffic_monitor.h"
 #include "profile/observed_packet.h"
@@ -22,13 +21,18 @@ enum class HandshakeEvidence {
 // The observations of one direction of the link.
 class FloodEvidence {
  public:
-  FloodEvidence(Direction direction, const TrafficMonitor& monitor, PacketSampler& sampler,
-                ProfileKeeper& profiles)
+  // `reverse_rates` are those of the other direction, if it is observed.
+  FloodEvidence(Direction direction, const CeilingKeeper& ceilings, SampleProvider& sampler,
+                ProfileKeeper& profiles, const RateTable* reverse_rates = nullptr)
       : direction_(direction),
-        monitor_(monitor),
-        ceilings_(monitor.get_ceilings()),
+        reverse_rates_(reverse_rates),
+        ceilings_(ceilings),
         sampler_(sampler),
         profiles_(profiles) {}
+  FloodEvidence(Direction direction, const TrafficMonitor& monitor, SampleProvider& sampler,
+                ProfileKeeper& profiles)
+      : FloodEvidence(direction, monitor.get_ceilings(), sampler, profiles,
+                      &monitor.get_rate_table(kDirections[1 - direction])) {}
 
   // The peak second that the ceiling stands for. Returns nullopt if that is unknown.
   std::optional<PacketRate> find_normal_peak(const TrafficFilter& filter) const;
@@ -61,9 +65,9 @@ class FloodEvidence {
   std::vector<ObservedPacket> draw_normal_packets(const Prefix& destination) const;
 
   Direction direction_;
-  const TrafficMonitor& monitor_;
+  const RateTable* reverse_rates_;
   const CeilingKeeper& ceilings_;
-  PacketSampler& sampler_;
+  SampleProvider& sampler_;
   ProfileKeeper& profiles_;
 };
 

@@ -8,8 +8,10 @@
 #include <optional>
 #include <vector>
 
+#include "probe/flow_queries.h"
 #include "probe/handshake_monitor.h"
 #include "probe/recorder_group.h"
+#include "probe/sample_provider.h"
 
 namespace bifrost {
 
@@ -30,7 +32,7 @@ struct DrawnSamples {
   uint64_t offered_count = 0;
 };
 
-class PacketSampler {
+class PacketSampler final : public SampleProvider {
  public:
   static constexpr size_t kMaxPendingQueryCount = 256;
   static constexpr size_t kMaxRequestedPrefixCount = 1024;
@@ -67,9 +69,19 @@ class PacketSampler {
   }
   RecorderGroup& get_recorders() const { return recorders_; }
   TimePoint get_time() const { return loop_.now(); }
-  Duration get_retention() const { return retention_; }
   // The handshakes of the own prefixes that are sampled.
   HandshakeMonitor& get_handshakes() { return handshakes_; }
+
+  void visit_retained_samples(Direction direction, TimePoint start, TimePoint end,
+                              const Visitor& visit) override {
+    visit_samples(direction, start, end, visit);
+  }
+  Duration get_retention() const override { return retention_; }
+  void label_flows(Direction direction, Duration duration,
+                   std::span<RetainedSample> packets) override {
+    label_link_flows(recorders_, direction, duration, packets);
+  }
+  HandshakeMonitor* find_handshakes() override { return &handshakes_; }
 
  private:
   struct PendingQuery {

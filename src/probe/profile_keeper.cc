@@ -1,6 +1,7 @@
 #include "probe/profile_keeper.h"
 
-#include "probe/flow_queries.h"
+#include "probe/handshake_monitor.h"
+#include "profile/profile_encoding.h"
 
 namespace bifrost {
 namespace {
@@ -14,12 +15,10 @@ constexpr Duration kMaxProfileWriteInterval = 5min;
 }  // namespace
 
 ProfileKeeper::ProfileKeeper(EventLoop& loop, const CeilingKeeper& ceilings,
-                             const PacketSampler& sampler, HandshakeMonitor& handshakes,
-                             std::shared_ptr<FileSystem> file_system)
+                             SampleProvider& sampler, std::shared_ptr<FileSystem> file_system)
     : loop_(loop),
       ceilings_(ceilings),
       sampler_(sampler),
-      handshakes_(handshakes),
       file_(loop, std::move(file_system), kProfileFormat),
       tables_{ProfileTable(loop.generate_random()), ProfileTable(loop.generate_random())} {
   wire::StoredProfiles message;
@@ -42,15 +41,35 @@ void ProfileKeeper::set_own_prefixes(std::span<const Prefix> prefixes) {
   if (!start_time_) start_time_ = loop_.now();
 }
 
-void ProfileKeeper::learn_seconds(Direction direction, std::vector<RecordedSecond> seconds) {
+wire::NormalProfile ProfileKeeper::build_profile(const Prefix& destination, Direction direction,
+                                                 size_t max_count) {
+  const auto ceilings = ceilings_.get_table(direction).find_ceilings(destination);
+  if (!ceilings) return {};
   ProfileTable& table = tables_[direction];
-  HandshakeTracker& tracker = handshakes_.get_tracker(direction);
+  wire::NormalProfile profile = encode_profile_packets(
+      table.draw_packets(destination, std::min(max_count, kMaxSamplesPerQuery)));
+  profile.set_learned_ms(to_milliseconds(table.get_learned_time(destination)));
+  profile.mutable_ceilings_pps()->Assign(ceilings->begin(), ceilings->end());
+  return profile;
+}
+
+TimePoint ProfileKeeper::learn_handshakes(Direction direction) {
+  HandshakeMonitor* handshakes = sampler_.find_handshakes();
+  if (handshakes == nullptr) return TimePoint::max();
+  ProfileTable& table = tables_[direction];
+  HandshakeTracker& tracker = handshakes->get_tracker(direction);
   const TimePoint known_through = tracker.get_known_through();
   tracker.visit_handshakes(std::exchange(marked_through_[direction], known_through), known_through,
                            [&](const RetainedSample& syn) {
                              table.mark_answering(get_destination_key(syn.sample.input));
                            });
   table.add_verified_clients(tracker.take_verified_clients());
+  return known_through;
+}
+
+void ProfileKeeper::learn_seconds(Direction direction, std::vector<RecordedSecond> seconds) {
+  const ProfileTable& table = tables_[direction];
+  const TimePoint known_through = learn_handshakes(direction);
   if (!start_time_) return;
 
   std::vector<RecordedSecond>& pending = pending_seconds_[direction];
@@ -83,17 +102,19 @@ void ProfileKeeper::learn_second(Direction direction, std::span<const RecordedSe
       std::exchange(last_exceeded_[direction], seconds[0].exceeded_ranges));
   second.excluded_ranges = second.excluded_ranges.intersect(own_ranges_);
   second.packets.reserve(last_packet_counts_[direction] + last_packet_counts_[direction] / 4);
-  sampler_.visit_samples(direction, start, end, [&](const RetainedSample& packet) {
+  sampler_.visit_retained_samples(direction, start, end, [&](const RetainedSample& packet) {
     if (own_ranges_.contains(get_destination_key(packet.sample.input))) {
       second.packets.push_back(packet);
     }
   });
-  label_link_flows(sampler_.get_recorders(), direction, second.duration, second.packets);
-  const HandshakeTracker& tracker = handshakes_.get_tracker(direction);
-  second.completion_factor = tracker.get_completion_factor();
-  second.are_answers_known = tracker.get_known_time(start, end) == second.duration;
-  tracker.visit_handshakes(start, end,
-                           [&](const RetainedSample& syn) { second.handshakes.push_back(syn); });
+  sampler_.label_flows(direction, second.duration, second.packets);
+  if (HandshakeMonitor* handshakes = sampler_.find_handshakes()) {
+    const HandshakeTracker& tracker = handshakes->get_tracker(direction);
+    second.completion_factor = tracker.get_completion_factor();
+    second.are_answers_known = tracker.get_known_time(start, end) == second.duration;
+    tracker.visit_handshakes(start, end,
+                             [&](const RetainedSample& syn) { second.handshakes.push_back(syn); });
+  }
   last_packet_counts_[direction] = second.packets.size();
   tables_[direction].add_second(second);
 }

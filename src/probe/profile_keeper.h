@@ -4,8 +4,8 @@
 #pragma once
 
 #include "probe/ceiling_keeper.h"
-#include "probe/packet_sampler.h"
 #include "probe/profile_table.h"
+#include "probe/sample_provider.h"
 
 namespace bifrost {
 
@@ -14,8 +14,11 @@ inline constexpr SnapshotFormat kProfileFormat{"profiles", "BFRSTPF1"};
 class ProfileKeeper {
  public:
   // Reads the stored profiles, which blocks. With a null `file_system`, nothing is stored.
-  ProfileKeeper(EventLoop& loop, const CeilingKeeper& ceilings, const PacketSampler& sampler,
-                HandshakeMonitor& handshakes, std::shared_ptr<FileSystem> file_system);
+  ProfileKeeper(EventLoop& loop, const CeilingKeeper& ceilings, SampleProvider& sampler,
+                std::shared_ptr<FileSystem> file_system);
+  ProfileKeeper(EventLoop& loop, const CeilingKeeper& ceilings, SampleProvider& sampler,
+                HandshakeMonitor& /*handshakes*/, std::shared_ptr<FileSystem> file_system)
+      : ProfileKeeper(loop, ceilings, sampler, std::move(file_system)) {}
 
   // Samples of the own prefixes exist from the first call onward.
   void set_own_prefixes(std::span<const Prefix> prefixes);
@@ -25,15 +28,19 @@ class ProfileKeeper {
   void write_if_due();
 
   ProfileTable& get_table(Direction direction) { return tables_[direction]; }
+  // Empty until the ceilings of `destination` are learned.
+  wire::NormalProfile build_profile(const Prefix& destination, Direction direction,
+                                    size_t max_count);
 
  private:
   Result<> restore_tables(const wire::StoredProfiles& message);
+  // Returns the time up to which the outcomes of handshakes are known.
+  TimePoint learn_handshakes(Direction direction);
   void learn_second(Direction direction, std::span<const RecordedSecond> seconds);
 
   EventLoop& loop_;
   const CeilingKeeper& ceilings_;
-  const PacketSampler& sampler_;
-  HandshakeMonitor& handshakes_;
+  SampleProvider& sampler_;
   SnapshotFile file_;
   RangeSet own_ranges_;
   std::optional<TimePoint> start_time_;

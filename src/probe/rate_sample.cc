@@ -51,20 +51,6 @@ void draw_entries(std::span<const RateEntry> group, size_t count, SamplingRandom
   }
 }
 
-RateEntry make_entry(const DigestInput& input, uint8_t ttl, double weight) {
-  RateEntry entry{.destination = get_destination_key(input),
-                  .packet_count = float(weight),
-                  .source_port = input.get_source_port().value_or(0),
-                  .destination_port = input.get_destination_port().value_or(0),
-                  .upper_layer_length = input.get_upper_layer_length(),
-                  .has_ports = input.get_source_port().has_value(),
-                  .ttl = ttl};
-  // An IPv6 packet to an IPv4-mapped address must not count as traffic to that IPv4 host.
-  if (input.is_ipv6() && !to_address(entry.destination).is_ipv6) return entry;
-  entry.vector_mask = get_vector_mask(input);
-  return entry;
-}
-
 std::optional<Vector> find_reply_vector(const RateEntry& entry) {
   static const auto kDnsPort = get_vector_definition(wire::VECTOR_DNS_RESPONSE, false).source_port;
   if (entry.has_vector(wire::VECTOR_TCP_SYN)) return wire::VECTOR_TCP_SYN_ACK;
@@ -83,6 +69,20 @@ bool matches_entry(const TrafficFilter& filter, const RateEntry& entry) {
 }
 
 }  // namespace
+
+RateEntry make_rate_entry(const DigestInput& input, uint8_t ttl, double weight) {
+  RateEntry entry{.destination = get_destination_key(input),
+                  .packet_count = float(weight),
+                  .source_port = input.get_source_port().value_or(0),
+                  .destination_port = input.get_destination_port().value_or(0),
+                  .upper_layer_length = input.get_upper_layer_length(),
+                  .has_ports = input.get_source_port().has_value(),
+                  .ttl = ttl};
+  // An IPv6 packet to an IPv4-mapped address must not count as traffic to that IPv4 host.
+  if (input.is_ipv6() && !to_address(entry.destination).is_ipv6) return entry;
+  entry.vector_mask = get_vector_mask(input);
+  return entry;
+}
 
 // Solves bound - count = kStandardErrorCount * sqrt(bound * (resolution - 1)).
 double compute_max_count(double count, double resolution) {
@@ -189,7 +189,7 @@ TrafficCount RateSample::count_packets(const TrafficFilter& filter) const {
 void RateSampler::add_packets(const PacketBatch& batch) {
   size_t index = skip_count_;
   for (; index < batch.packet_count; index += 1 + random_.generate_skip_count(1 / weight_)) {
-    entries_.push_back(make_entry(batch.inputs[index], batch.ttls[index], weight_));
+    entries_.push_back(make_rate_entry(batch.inputs[index], batch.ttls[index], weight_));
     if (entries_.size() == kMaxSampledCount) halve_sample();
   }
   skip_count_ = index - batch.packet_count;

@@ -57,6 +57,8 @@ struct RateEntry {
   }
 };
 
+RateEntry make_rate_entry(const DigestInput& input, uint8_t ttl, double weight);
+
 // Packets, toward any destination, that ask for one reply.
 struct RequestCounts {
   double syn_count = 0;
