@@ -19,6 +19,11 @@ void rewrite_headers(Asn asn, PacketSpec& spec) {
   spec.tcp_mss = std::min<uint16_t>(spec.tcp_mss, 1400 - asn.value % 64);
 }
 
+MacAddress get_peer_mac(Asn peer) {
+  constexpr uint64_t kPeerMacPrefix = uint64_t{0x0201} << 32;
+  return decode_mac_address(kPeerMacPrefix | peer.value);
+}
+
 bool is_syn(const PacketSpec& spec) {
   return spec.protocol == kProtocolTcp && spec.tcp_flags == kTcpFlagSyn;
 }
@@ -73,6 +78,11 @@ void Forwarder::add_route(const RouteKey& key) {
   if (hop_index == 0) sources_.push_back(&route.source.emplace(scenario_, flow_index, path_index));
   route.forward.crossings = {make_crossing(hop.inbound_link, wire::DIRECTION_IN),
                              make_crossing(hop.outbound_link, wire::DIRECTION_OUT)};
+  if (!hop.inbound_link.empty() &&
+      scenario_.get_link(hop.inbound_link).kind == wire::LINK_KIND_IXP) {
+    route.forward.crossings[wire::DIRECTION_IN].source_mac =
+        get_peer_mac(hop_index > 0 ? hops[hop_index - 1].asn : flow.paths[path_index].peer_asn);
+  }
   if (hop_index + 1 < hops.size()) {
     route.forward.next_hop = outputs_.get_next_hop(hops[hop_index + 1].asn);
   } else {
@@ -145,6 +155,7 @@ bool Forwarder::cross_network(Route& route, Packet& packet, TimePoint now) {
   for (const Direction direction : {wire::DIRECTION_IN, wire::DIRECTION_OUT}) {
     const Crossing& crossing = traversal.crossings[direction];
     if (direction == wire::DIRECTION_OUT) rewrite_headers(asn_, packet.spec);
+    packet.spec.source_mac = crossing.source_mac;
     const auto is_congested = [&] {
       const double bit_count = kBitsPerByte * (double(get_packet_size(packet.spec)) + kFramingSize);
       if (crossing.queue->admit_load(bit_count, now)) return false;

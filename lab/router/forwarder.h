@@ -50,6 +50,7 @@ class Forwarder {
     PacketHandler mirror;         // Null without a probe.
     Bottleneck* queue = nullptr;  // Null unless the link's capacity limits this crossing.
     bool is_tapped = false;
+    MacAddress source_mac = kDefaultSourceMac;
   };
 
   // One hop of one path in one direction of travel.

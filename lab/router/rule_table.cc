@@ -149,6 +149,9 @@ bool RuleTable::admit_packet(const std::string& link, Direction direction, const
       if (!match.filter.destination.contains(spec.destination) ||
           has_signature(match.filter) != selects_signatures)
         continue;
+      if (const std::vector<MacAddress>& macs = entry.rule.source_macs;
+          !macs.empty() && !std::ranges::binary_search(macs, spec.source_mac))
+        continue;
       if (!input) input = build_digest_input(spec);
       if (!match.filter.matches_with_ttl(*input, spec.ttl) ||
           take_token(entry, spec, input->get_packet_size(), is_retransmission))

@@ -44,6 +44,7 @@ struct Hop {
 struct PathSpec {
   double share = 1;  // A flow's shares sum to 1.
   std::vector<Hop> hops;
+  Asn peer_asn;  // The non-member that sends it to its first link, if that is an IXP port.
 };
 
 // Values that all packets of a flow have. For the others, every flow follows kClientFingerprints.

@@ -251,6 +251,7 @@ class ScenarioParser {
 
   void read_path(JsonReader& reader, PathSpec& path) const {
     reader.read_number("share", path.share, 0, 1e9);
+    reader.read_text("peer_asn", path.peer_asn, parse_asn);
     std::vector<const LinkSpec*> links;
     reader.read_array("links", [&](JsonReader& element) {
       element.parse_text(links.emplace_back(), std::bind_front(&ScenarioParser::find_link, this));

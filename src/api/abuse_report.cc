@@ -9,6 +9,7 @@
 #include "api/incident_report.h"
 #include "api/resources.h"
 #include "api/sample_header.h"
+#include "common/peer_table.h"
 #include "lease/decision_service.h"
 #include "lease/lease.h"
 
@@ -71,7 +72,8 @@ class LeaseHistory {
     } else if (!ended_unix_s_) {
       ended_unix_s_ = unix_s;
     }
-    status_ = status;
+    const Peers earlier_peers = std::exchange(status_, status).peers();
+    for (const wire::Peer& peer : earlier_peers) merge_peer(peer, *status_.mutable_peers());
   }
 
   Json convert() const {

@@ -60,6 +60,15 @@ Section describe_overview(const Json& incident, const MemberDirectory& members) 
   return section;
 }
 
+std::string describe_peer(const Json& peer) {
+  std::vector<std::string> parts;
+  if (peer.contains("asn")) parts.push_back("AS" + peer.at("asn").dump());
+  for (const char* field : {"mac", "description"}) {
+    if (peer.contains(field)) parts.push_back(peer.at(field));
+  }
+  return fmt::to_string(fmt::join(parts, " "));
+}
+
 Section describe_entries(std::string title, const Json& entries, const MemberDirectory& members) {
   Section section{
       .title = std::move(title),
@@ -68,7 +77,7 @@ Section describe_entries(std::string title, const Json& entries, const MemberDir
     const std::string link = entry.at("link");
     section.rows.push_back(
         {members.get_label(entry.at("asn")),
-         entry.at("direction") == "in" ? link : "unknown; leaves on " + link,
+         entry.at("direction") == "in" ? describe_link(entry) : "unknown; leaves on " + link,
          format_percentage(entry.at("share")), describe_packet_and_bit_rate(entry, "offered"),
          describe_evidence(entry), entry.at("verdict"), entry.at("explanation")});
   }
@@ -181,7 +190,20 @@ std::string describe_traffic(const Json& resource) {
 
 std::string describe_link(const Json& resource) {
   const std::string link = resource.at("link");
-  return resource.at("direction") == "in" ? link : link + " (outbound)";
+  if (resource.at("direction") != "in") return link + " (outbound)";
+  if (resource.value("covers_whole_port", false)) return link + " (whole port)";
+  if (!resource.contains("peers")) return link;
+  constexpr size_t kMaxListedPeerCount = 3;
+  const Json& peers = resource.at("peers");
+  std::vector<std::string> names;
+  for (size_t index = 0; index < std::min(peers.size(), kMaxListedPeerCount); ++index) {
+    std::string& name = names.emplace_back(describe_peer(peers[index]));
+    if (const double share = peers[index].value("share", 1.0); share < 1)
+      name += fmt::format(" ({})", share > 0 ? format_percentage(share) : "earlier");
+  }
+  if (peers.size() > names.size())
+    names.push_back(fmt::format("{} more", peers.size() - names.size()));
+  return fmt::format("{} at {}", fmt::join(names, ", "), link);
 }
 
 std::string describe_evidence(const Json& resource) {

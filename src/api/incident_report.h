@@ -22,7 +22,8 @@ class MemberDirectory {
 
 // Takes an incident or a lease: "tcp_syn to 198.18.0.1/32, destination port 80".
 std::string describe_traffic(const Json& resource);
-// Takes an entry, a lease or an override: "b-edge", or "a-b (outbound)".
+// Takes an entry, a lease or an override: "b-edge", "a-b (outbound)", "AS65010 at ix" or "ix (whole
+// port)".
 std::string describe_link(const Json& resource);
 std::string describe_evidence(const Json& resource);
 // "pinned at 500 pps"

@@ -5,6 +5,7 @@
 #include "api/override_request.h"
 #include "api/sample_header.h"
 #include "api/verdict_text.h"
+#include "common/peer_table.h"
 #include "incident/findings/limit_state.h"
 #include "incident/planning/limit_harm.h"
 #include "lease/lease.h"
@@ -76,6 +77,16 @@ Json convert_rule(const wire::Limit& limit) {
     json["classes"] = {{"verified_pps", limit.classes().verified_pps()},
                        {"retransmitted_pps", limit.classes().retransmitted_pps()}};
   }
+  return json;
+}
+
+// Another member may have written the description.
+Json convert_peer(const wire::Peer& peer) {
+  Json json = Json::object();
+  if (peer.asn() != 0) json["asn"] = peer.asn();
+  if (peer.mac() != 0) json["mac"] = format_mac_address(decode_mac_address(peer.mac()));
+  if (!peer.description().empty())
+    json["description"] = sanitize_peer_description(peer.description());
   return json;
 }
 
@@ -198,6 +209,9 @@ Json convert_entry(const IncidentView& incident, const Findings::Entry& entry,
                {"normal_count", entry.normal_count()},
                {"baseline_pps", nullptr}};
   if (entry.boundary_asn() != 0) json["boundary_asn"] = entry.boundary_asn();
+  for (const wire::Peer& peer : entry.peers()) {
+    json["peers"].emplace_back(convert_peer(peer))["share"] = peer.share();
+  }
   return json;
 }
 
@@ -318,6 +332,8 @@ Json convert_lease(const wire::LeaseStatus& lease) {
   if (lease.has_would_drop_packet_count()) {
     json["would_drop_packet_count"] = lease.would_drop_packet_count();
   }
+  if (!lease.peers().empty()) json["peers"] = convert_all(lease.peers(), convert_peer);
+  if (lease.covers_whole_port()) json["covers_whole_port"] = true;
   for (const std::string& link : lease.other_affected_links()) {
     json["other_affected_links"].push_back(link);
   }

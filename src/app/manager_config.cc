@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "app/peer_config.h"
 #include "app/policy_config.h"
 #include "app/prefix_config.h"
 #include "common/text.h"
@@ -43,13 +44,10 @@ Link read_link(const TomlTable& table, Asn local_asn,
                const std::vector<std::string>& enforcer_names) {
   Link link{.id = {table.get_name("id")},
             .kind = table.get("kind", parse_link_kind),
-            .peer_asn = table.get_optional("peer_asn", parse_asn).value_or(Asn{}),
             .probe = table.get_optional("probe", parse_endpoint),
             .enforcer_name = read_enforcer_name(table, enforcer_names)};
-  if (link.is_member_link()) table.require_key("peer_asn");
-  if (!link.is_member_link() && table.contains("peer_asn")) {
-    table.reject_value("peer_asn", "only a link with kind = \"member\" has a peer_asn");
-  }
+  if (link.is_member_link()) link.peer_asn = table.get("peer_asn", parse_asn);
+  link.peer_table = read_peer_table(table, link.kind, local_asn);
   if (table.contains("circuit_id")) {
     link.circuit_id = normalize_text(table.get_name("circuit_id"));
     if (!link.is_member_link()) {

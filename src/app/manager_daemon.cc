@@ -26,6 +26,7 @@ Result<> reload_settings(const std::filesystem::path& config_path, Manager& mana
                          ApiServer& api) {
   BIFROST_ASSIGN(const ManagerConfig config, read_manager_config(config_path));
   BIFROST_TRY(api.reload(config.api));
+  manager.get_probes().set_peer_tables(config.links);
   manager.get_orders().set_policy(config.policy);
   manager.get_incidents().set_prefix_settings(config.prefixes);
   return {};

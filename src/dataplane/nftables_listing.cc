@@ -24,7 +24,7 @@ constexpr BitRate kMaxNftablesBitRate{1.4e11};
 // The gate's element "/N" stores field N. No interface has a slash in its name. A rule that needs
 // any feature also has elements "/xN", which hold a serialized wire::Limit in hexadecimal.
 // "/t0" and "/t1" hold the boot and the absolute expiry, because loading a saved ruleset starts its
-// timeouts again.
+// timeouts again. Each element "/mN" holds a source MAC address.
 enum Field : size_t {
   kLink,
   kDirection,
@@ -154,6 +154,7 @@ Result<Rule> parse_gate(const NftablesConfig& config, const json& entries, TimeP
   };
   BIFROST_ASSIGN(Rule rule, parse_fields(take_comments("/")));
   BIFROST_TRY(parse_extension(take_comments("/x"), rule));
+  BIFROST_ASSIGN(rule.source_macs, parse_source_macs(take_comments("/m")));
   const auto interface = config.interfaces.find(rule.match.link);
   if (interface == config.interfaces.end()) return make_input_error("the gate's link is unknown");
   const auto element = elements.find(interface->second);
@@ -273,6 +274,9 @@ Result<std::string> build_gate_script(const NftablesConfig& config, const Nftabl
   }
   for (size_t index = 0; const std::string& chunk : format_extension(entry.rule)) {
     elements += fmt::format(", \"/x{}\" comment \"{}\"", index++, chunk);
+  }
+  for (size_t index = 0; const std::string& mac : format_source_macs(entry.rule)) {
+    elements += fmt::format(", \"/m{}\" comment \"{}\"", index++, mac);
   }
   return fmt::format("add set {} {} {{ type ifname; flags timeout; elements = {{ {} }}; }}\n",
                      get_nftables_table(config, entry.rule.match.direction), entry.gate, elements);

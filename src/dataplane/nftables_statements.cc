@@ -212,6 +212,10 @@ std::vector<std::string> build_match_statements(const NftablesRule& entry) {
   const auto vector =
       get_vector_definition(match.filter.vector, match.filter.destination.address.is_ipv6);
   std::vector<std::string> statements = build_exemptions(match.filter, vector);
+  if (!entry.rule.source_macs.empty()) {
+    statements.push_back(
+        fmt::format("ether saddr != {{ {} }}", fmt::join(format_source_macs(entry.rule), ", ")));
+  }
   // No forwarded packet has this hop limit.
   if (match.direction == wire::DIRECTION_OUT && match.filter.destination.address.is_ipv6) {
     statements.emplace_back(

@@ -269,12 +269,21 @@ Result<std::vector<std::string>> read_annotations(const json& object) {
   return annotations;
 }
 
+Result<std::vector<MacAddress>> read_source_macs(const json& rule) {
+  BIFROST_ASSIGN(const json list, read_list(rule, "source_macs", kMaxSourceMacCount));
+  if (!std::ranges::all_of(list, &json::is_string)) {
+    return make_input_error("source_macs must be a list of MAC addresses");
+  }
+  return parse_source_macs(list.get<std::vector<std::string>>());
+}
+
 json format_rule(const Rule& rule, TimePoint now) {
   json object = {{"match", format_match(rule.match)},
                  {"rate_pps", rule.rate.pps},
                  {"ttl_ms", to_unsigned_ms(rule.expiry - now)},
                  {"annotations", rule.annotations}};
   if (rule.bit_rate) object["rate_bps"] = rule.bit_rate->bps;
+  if (!rule.source_macs.empty()) object["source_macs"] = format_source_macs(rule);
   if (rule.classes && rule.classes->verified_rate.pps > 0) {
     object["verified_class"] = {{"rate_pps", rule.classes->verified_rate.pps}};
   }
@@ -290,6 +299,7 @@ Result<Rule> read_rule(const json& object, TimePoint now) {
   BIFROST_ASSIGN(rule.rate, read_rate(object, "rate_pps"));
   BIFROST_ASSIGN(rule.bit_rate, read_bit_rate(object));
   BIFROST_ASSIGN(rule.classes, read_classes(object));
+  BIFROST_ASSIGN(rule.source_macs, read_source_macs(object));
   BIFROST_ASSIGN(const uint64_t ttl_ms, read_unsigned(object, "ttl_ms", kMaxTtlMs));
   rule.expiry = now + milliseconds(ttl_ms);
   BIFROST_ASSIGN(rule.annotations, read_annotations(object));

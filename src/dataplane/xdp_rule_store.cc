@@ -35,6 +35,7 @@ std::string encode_pinned_rule(const Rule& rule) {
   *record.mutable_filter() = to_wire(rule.match.filter);
   record.set_rate_pps(rule.rate.pps);
   if (rule.bit_rate) record.set_rate_bps(rule.bit_rate->bps);
+  for (const MacAddress& mac : rule.source_macs) record.add_source_macs(encode_mac_address(mac));
   record.set_expiry_ns(rule.expiry.time_since_epoch().count());
   record.mutable_annotations()->Assign(rule.annotations.begin(), rule.annotations.end());
   if (rule.classes) {
@@ -56,6 +57,8 @@ Result<Rule> decode_pinned_rule(const std::string& bytes) {
       .annotations = {record.annotations().begin(), record.annotations().end()}};
   BIFROST_ASSIGN(rule.match.filter, from_wire(record.filter()));
   if (record.rate_bps() != 0) rule.bit_rate = {record.rate_bps()};
+  for (const uint64_t mac : record.source_macs())
+    rule.source_macs.push_back(decode_mac_address(mac));
   if (record.has_classes()) {
     const wire::PinnedRule::Classes& classes = record.classes();
     rule.classes = {{classes.retransmitted_pps()}, {classes.verified_pps()}};

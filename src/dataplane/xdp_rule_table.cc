@@ -17,6 +17,7 @@ static_assert(kXdpMaxSourceCount == HeaderPattern::kMaxSourceCount);
 static_assert(kXdpMaxRangeCount == HeaderPattern::kMaxPortRangeCount);
 static_assert(kXdpMaxRangeCount > HeaderPattern::kMaxExcludedProtocolCount);
 static_assert(kXdpVerifiedSetSize == kMaxVerifiedSourceCount);
+static_assert(kXdpMaxSourceMacCount == kMaxSourceMacCount);
 static_assert(kXdpSlotCount > kMaxXdpRuleCount);
 
 template <typename Word>
@@ -116,6 +117,16 @@ void write_byte_bucket(XdpBucket& bucket, std::optional<BitRate> rate) {
                get_rule_burst_size);
 }
 
+// Meanwhile, a packet finds only addresses of the previous list and of this one.
+void write_source_macs(XdpRule& target, const std::vector<MacAddress>& macs) {
+  for (size_t index = 0; index < macs.size(); ++index) {
+    uint64_t word = 0;
+    std::memcpy(&word, macs[index].data(), macs[index].size());
+    publish_word(target.source_macs[index], word);
+  }
+  publish_word(target.source_mac_count, macs.size());
+}
+
 void fill_verified_set(XdpVerifiedSet& set, const std::vector<Prefix>& networks) {
   std::ranges::fill(set.bitmap, 0);
   std::ranges::fill(set.networks, INT64_MAX);
@@ -149,6 +160,9 @@ Result<> validate_xdp_rule(const Rule& rule) {
   }
   if (rule.bit_rate && !(rule.bit_rate >= kMinRuleBitRate && rule.bit_rate <= kMaxRuleBitRate)) {
     return make_input_error("the rate of {} bit/s is out of range", rule.bit_rate->bps);
+  }
+  if (rule.source_macs.size() > kMaxSourceMacCount) {
+    return make_input_error("source_macs has over {} addresses", kMaxSourceMacCount);
   }
   if (!rule.classes) return {};
   if (filter.vector != wire::VECTOR_TCP_SYN) {
@@ -197,6 +211,7 @@ Result<> XdpRuleTable::set_rule(const Rule& rule, uint32_t slot, uint32_t interf
               .destination_ports = compile_ranges(pattern.destination_ports)};
   }
   BIFROST_TRY(write_verified_set(entry, rule));
+  write_source_macs(target, rule.source_macs);
   write_bucket(target.retransmitted, rule.classes ? rule.classes->retransmitted_rate : PacketRate{},
                get_class_burst_size);
   if (has_path_mtu_limit(rule.match.filter)) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/fault_counter.h"
+#include "lease/peer_scope.h"
 
 namespace bifrost {
 namespace {
@@ -153,6 +154,11 @@ EnforcerService::CommandOutcome EnforcerService::execute_command(const wire::Lea
     table_.set_min_rate(change.lease_id(), {change.min_rate_pps()}, now);
     return {};
   }
+  if (command.has_peer_change()) {
+    const auto& change = command.peer_change();
+    table_.set_peer_scope(change.lease_id(), from_wire(change.peer_scope()));
+    return {};
+  }
   if (command.has_restoration()) {
     table_.complete_restored_lease(command.restoration(), now);
     return {};
@@ -178,6 +184,7 @@ EnforcerService::CommandOutcome EnforcerService::grant_lease(const wire::LeaseCo
                        .mode = grant.mode(),
                        .max_requester_rules = grant.max_requester_rules(),
                        .latest_alert = from_wire(grant.latest_alert())};
+  validated.lease.peer_scope = from_wire(grant.peer_scope());
   add_merged_ids(validated.lease, grant.merged_incident_ids());
   validated.replaceable_lease_ids.assign(grant.replaceable_lease_ids().begin(),
                                          grant.replaceable_lease_ids().end());
@@ -400,6 +407,7 @@ std::optional<wire::LeaseStatus> EnforcerService::find_status(const std::string&
   if (status && held_grants_.contains(lease_id)) status->set_detail(kMissingDecisionsDetail);
   if (!status) return status;
   const Lease& lease = *table_.find_lease(lease_id);
+  if (!lease.peer_scope.macs.empty()) *status->mutable_peer_scope() = to_wire(lease.peer_scope);
   if (status->state() == wire::LEASE_STATE_DRY_RUN) {
     if (const Rule* rule = synchronizer_.find_installed_rule(table_.get_counting_match(lease))) {
       status->set_would_drop_packet_count(rule->dropped_packet_count.value_or(0));
@@ -412,6 +420,7 @@ std::optional<wire::LeaseStatus> EnforcerService::find_status(const std::string&
   const Rule* rule = synchronizer_.find_installed_rule(match);
   if (rule == nullptr || rule->expiry <= now) return status;
   // After an unconfirmed change, the previous rule counts only if it is strict enough.
+  if (!status->detail().empty() && rule->source_macs != lease.peer_scope.macs) return status;
   if (!status->detail().empty() &&
       (get_total_rate(rule->rate, rule->classes) > get_total_rate(lease.rate, lease.classes) ||
        rule->bit_rate.value_or(kMaxRuleBitRate) > lease.bit_rate.value_or(kMaxRuleBitRate))) {

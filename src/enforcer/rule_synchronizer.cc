@@ -41,7 +41,7 @@ bool is_nearly_equal(const Rule& listed, const Rule& needed) {
                          needed.bit_rate.value_or(BitRate{}).bps) &&
          is_nearly_equal(listed.classes.value_or(ClientClasses{}),
                          needed.classes.value_or(ClientClasses{})) &&
-         listed.annotations == needed.annotations &&
+         listed.annotations == needed.annotations && listed.source_macs == needed.source_macs &&
          listed.expiry >= needed.expiry - kMaxExpiryShortfall &&
          listed.expiry <= needed.expiry + kMaxExpiryExcess;
 }
@@ -50,7 +50,7 @@ bool is_equal(const Rule* installed, const std::optional<Rule>& needed) {
   if (installed == nullptr || !needed) return installed == nullptr && !needed;
   return installed->rate == needed->rate && installed->bit_rate == needed->bit_rate &&
          installed->expiry == needed->expiry && installed->annotations == needed->annotations &&
-         installed->classes == needed->classes;
+         installed->classes == needed->classes && installed->source_macs == needed->source_macs;
 }
 
 bool are_equal(const wire::StoredDropCounters& first, const wire::StoredDropCounters& second) {

@@ -96,6 +96,8 @@ void RoundResult::add_answer(Asn responder, const wire::QueryAnswer& answer) {
           .window_expected_false_matches = result.window_expected_false_matches(),
           .has_gap = !result.gaps().empty(),
       });
+      if (observation.is_inbound() && !link.peers().empty())
+        observation.peers = std::make_shared<Peers>(sanitize_peers(link.peers()));
       if (result.has_rates()) {
         observation.rates.push_back(result.rates());
         std::ranges::copy(result.further_rates(), std::back_inserter(observation.rates));

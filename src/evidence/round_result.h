@@ -8,6 +8,7 @@
 
 #include "common/enum_names.h"
 #include "common/identifiers.h"
+#include "common/peer_table.h"
 #include "evidence/sample_set.h"
 #include "proto/query.pb.h"
 
@@ -51,6 +52,7 @@ struct LinkObservation {
   std::vector<std::pair<TimePoint, TimePoint>> silences;
   // Of the watch's filter, and then of its further filters. Empty if the probe did not answer.
   std::vector<wire::RateReport> rates;
+  std::shared_ptr<const Peers> peers;  // Inbound only. Null if the member names none.
 
   double get_offered_pps() const { return rates.empty() ? 0 : rates.front().offered_pps(); }
   double get_peak_pps() const { return rates.empty() ? 0 : rates.front().peak_pps(); }

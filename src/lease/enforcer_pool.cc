@@ -4,6 +4,7 @@
 
 #include "common/protocol_limits.h"
 #include "lease/collect_results.h"
+#include "lease/peer_scope.h"
 
 namespace bifrost {
 namespace {
@@ -148,8 +149,10 @@ void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus&
   const TimePoint status_time =
       transport_.get_peer_status(enforcer.node)->to_local_time(status.time_ns());
   for (wire::LeaseStatus lease_status : status.leases()) {
-    const Result<Lease> lease = from_wire(lease_status);
+    Result<Lease> lease = from_wire(lease_status);
     if (!lease) continue;
+    lease->peer_scope = from_wire(lease_status.peer_scope());
+    name_peers(enforcer, lease_status);
     const TimePoint expiry = status_time + std::chrono::milliseconds(lease_status.expires_in_ms());
     complete_status(enforcer, expiry, lease_status);
     enforcer.final_drop_counts.add_status(lease_status);
@@ -200,6 +203,7 @@ void EnforcerPool::schedule_history(Enforcer& enforcer) {
 void EnforcerPool::handle_response(Enforcer& enforcer, wire::EnforcerResponse& response) {
   handle_status(enforcer, response.status());
   for (auto& result : *response.mutable_results()) {
+    name_peers(enforcer, *result.mutable_lease());
     add_affected_links(enforcer, *result.mutable_lease());
     enforcer.channel->complete_command(result.command_id(), result);
   }
@@ -494,6 +498,26 @@ wire::LeaseStatus EnforcerPool::get_status(const Enforcer& enforcer, const Lease
     status.set_expires_in_ms(std::max<int64_t>(0, to_milliseconds(copy.expiry - loop_.now())));
   }
   return status;
+}
+
+PeerScope EnforcerPool::get_peer_scope(const std::string& lease_id) const {
+  const auto enforcer = enforcers_.find(find_enforcer(lease_id, ""));
+  if (enforcer == enforcers_.end()) return {};
+  const auto copy = enforcer->second.leases.find(lease_id);
+  return copy == enforcer->second.leases.end() ? PeerScope{} : copy->second.lease.peer_scope;
+}
+
+// A lease ends with the peers that it limited last.
+void EnforcerPool::name_peers(const Enforcer& enforcer, wire::LeaseStatus& status) const {
+  if (is_live(status.state())) {
+    const auto link = std::ranges::find(links_, LinkId{status.limit().link()}, &Link::id);
+    if (link != links_.end()) name_limited_peers(*link, status);
+  } else if (const auto copy = enforcer.leases.find(status.lease_id());
+             copy != enforcer.leases.end()) {
+    *status.mutable_peers() = copy->second.status.peers();
+    status.set_covers_whole_port(copy->second.status.covers_whole_port());
+  }
+  status.clear_peer_scope();
 }
 
 void EnforcerPool::add_affected_links(const Enforcer& enforcer, wire::LeaseStatus& status) const {

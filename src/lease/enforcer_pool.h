@@ -83,6 +83,8 @@ class EnforcerPool {
   // Searches only the enforcer `enforcer_name`, unless that is empty.
   std::optional<wire::LeaseStatus> find_live_lease(const std::string& lease_id,
                                                    const std::string& enforcer_name = "") const;
+  // The whole port for an unknown lease. No status from the pool has a scope.
+  PeerScope get_peer_scope(const std::string& lease_id) const;
   // Selects among the live leases and those that were revoked within the default lifetime. The
   // leases of a disconnected enforcer remain until they expire, as their rules do.
   std::vector<wire::LeaseStatus> list_leases(const LeasePredicate& is_selected,
@@ -134,6 +136,7 @@ class EnforcerPool {
   void handle_disconnection(Enforcer& enforcer);
   bool complete_request(const Enforcer& enforcer, wire::EnforcerRequest& request,
                         bool needs_all_decisions) const;
+  void name_peers(const Enforcer& enforcer, wire::LeaseStatus& status) const;
   void add_affected_links(const Enforcer& enforcer, wire::LeaseStatus& status) const;
   wire::LeaseState get_state(const Enforcer& enforcer, const LeaseCopy& copy) const;
   wire::LeaseStatus get_status(const Enforcer& enforcer, const LeaseCopy& copy) const;

@@ -1,6 +1,7 @@
 #include "lease/evidence_checker.h"
 
 #include "lease/collect_results.h"
+#include "lease/peer_scope.h"
 #include "packet/sample_batch.h"
 
 namespace bifrost {
@@ -164,6 +165,8 @@ void EvidenceChecker::evaluate_samples(const Lease& lease, const EvidenceTest& t
         const double expected_false_matches = response->expected_false_matches();
         lease.evidence = {match_count, test.get_required_match_count(expected_false_matches),
                           compute_false_match_bound(match_count, expected_false_matches)};
+        lease.peer_scope = choose_peer_scope(
+            lease, std::vector(response->peer_rates().begin(), response->peer_rates().end()));
         if (test.is_confirmed(match_count, expected_false_matches)) return on_done(lease);
         on_done(refuse_lease(lease, wire::REFUSAL_INSUFFICIENT_EVIDENCE,
                              fmt::format("{} samples match, but {} are required", match_count,

@@ -18,6 +18,13 @@ struct LeaseEvidence {
   double false_match_bound = 1;
 };
 
+// The peers of an IXP port that a lease limits. See lease/peer_scope.h.
+struct PeerScope {
+  std::vector<MacAddress> macs;  // As Rule::source_macs.
+  double spared_fraction = 0;    // See wire::PeerScope.
+  bool operator==(const PeerScope&) const = default;
+};
+
 struct Lease {
   std::string id;  // A hash of the next three fields.
   Asn requester;
@@ -35,6 +42,7 @@ struct Lease {
   std::vector<std::string> merged_incident_ids;
   std::optional<BitRate> bit_rate;  // With the precision of a float, like the classes' rates.
   bool is_dry_run = false;          // By the requester's choice. The policy can also make it one.
+  PeerScope peer_scope;             // The hosting member's choice. to_wire() omits it.
 };
 
 bool has_incident_id(const Lease& lease, const std::string& incident_id);  // Own or merged.

@@ -86,6 +86,7 @@ std::optional<wire::LeaseStatus> LeaseTable::apply_grant(const LeaseGrant& grant
     if (!grant.has_evidence) entry.lease.evidence = existing->second.lease.evidence;
     if (lease.mean_length == 0) entry.lease.mean_length = existing->second.lease.mean_length;
     entry.verified_sources = existing->second.verified_sources;
+    entry.lease.peer_scope = existing->second.lease.peer_scope;
   } else if (auto refusal = check_new_lease(grant)) {
     const auto decided = get_final_status(lease, decisions_.get_verdict(lease, now));
     return decided ? decided : refusal;
@@ -261,6 +262,15 @@ void LeaseTable::set_mode(const std::string& lease_id, wire::PolicyMode mode, Ti
   admit_entry(entry->second, now);
 }
 
+void LeaseTable::set_peer_scope(const std::string& lease_id, PeerScope scope) {
+  const auto entry = entries_.find(lease_id);
+  if (entry == entries_.end() || entry->second.lease.peer_scope == scope) return;
+  Entry changed = entry->second;
+  changed.lease.peer_scope = std::move(scope);
+  erase_entry(lease_id);
+  insert_entry(changed);
+}
+
 void LeaseTable::set_min_rate(const std::string& lease_id, PacketRate min_rate, TimePoint now) {
   const auto entry = entries_.find(lease_id);
   if (entry == entries_.end()) return;
@@ -376,6 +386,7 @@ void LeaseTable::restore_leases(const Rule& rule, TimePoint now) {
     }
     Entry entry{.lease = lease, .expiry = expiry};
     entry.first_grant_id = now.time_since_epoch().count();
+    entry.lease.peer_scope.macs = rule.source_macs;
     infer_merged_ids(entry.lease, now);
     if (rule.classes) {
       entry.verified_sources =

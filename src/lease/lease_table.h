@@ -65,6 +65,7 @@ class LeaseTable {
   // Sets the links that each rule limits. Has no effect unless the data plane is router-wide.
   void set_router_links(std::set<LinkId> links, TimePoint now);
   void set_mode(const std::string& lease_id, wire::PolicyMode mode, TimePoint now);
+  void set_peer_scope(const std::string& lease_id, PeerScope scope);
   void set_min_rate(const std::string& lease_id, PacketRate min_rate, TimePoint now);
   // Returns true if the hold of a revocation has changed.
   bool set_hold_duration(Duration duration, TimePoint now);

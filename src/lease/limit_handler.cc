@@ -29,7 +29,8 @@ LimitHandler::LimitHandler(const Dependencies& dependencies)
       audit_(dependencies.audit),
       auditor_(dependencies.auditor),
       get_replica_count_(dependencies.get_replica_count),
-      evidence_(dependencies.loop, dependencies.probes) {}
+      evidence_(dependencies.loop, dependencies.probes),
+      peer_tracker_(dependencies.loop, dependencies.probes, dependencies.enforcers) {}
 
 void LimitHandler::handle_limit(const IncomingRequest& request, const wire::LimitOrder& limit,
                                 const Result<Lease>& lease, const StatusCallback& on_done) {
@@ -82,6 +83,7 @@ void LimitHandler::handle_limit(const IncomingRequest& request, const wire::Limi
   if (const auto predecessor = is_renewal ? std::nullopt : find_predecessor(*lease)) {
     Lease confirmed = *lease;
     confirmed.evidence = predecessor->evidence;
+    confirmed.peer_scope = enforcers_.get_peer_scope(predecessor->id);
     command.mutable_grant()->set_has_evidence(true);
     command.mutable_grant()->add_replaceable_lease_ids(predecessor->id);
     return grant_lease(confirmed, std::move(command), on_done);
@@ -163,6 +165,9 @@ void LimitHandler::grant_lease(const Lease& lease, wire::LeaseCommand command,
   }
   grant.mutable_merged_incident_ids()->Assign(lease.merged_incident_ids.begin(),
                                               lease.merged_incident_ids.end());
+  if (!lease.peer_scope.macs.empty() && peer_tracker_.can_select_peers(lease.match.link)) {
+    *grant.mutable_peer_scope() = to_wire(lease.peer_scope);
+  }
   grant.set_mode(select_mode(lease));
   grant.set_max_requester_rules(policy.max_rules);
   const bool was_recorded =

@@ -11,6 +11,7 @@
 #include "lease/enforcer_pool.h"
 #include "lease/evidence_checker.h"
 #include "lease/lease_auditor.h"
+#include "lease/peer_tracker.h"
 #include "lease/policy.h"
 #include "roster/roster.h"
 #include "trace/request_handler.h"
@@ -42,6 +43,7 @@ class LimitHandler {
                       StatusCallback on_done);
   // Ends a lease at its link's previous enforcer once the new one has the rule.
   void complete_move(const wire::LeaseStatus& status);
+  PeerTracker& get_peer_tracker() { return peer_tracker_; }
   wire::PolicyMode select_mode(const Lease& lease) const;
 
  private:
@@ -58,6 +60,7 @@ class LimitHandler {
   LeaseAuditor& auditor_;
   std::function<size_t()> get_replica_count_;
   EvidenceChecker evidence_;
+  PeerTracker peer_tracker_;
   // Ordered through this replica at a link's new enforcer while the previous one holds them.
   std::set<std::string> moving_lease_ids_;
 };

@@ -50,6 +50,7 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
           .on_change =
               [this](const wire::LeaseStatus& status, bool is_auditor) {
                 limits_->complete_move(status);
+                limits_->get_peer_tracker().track_lease(status);
                 auditor_->handle_lease_change(status, is_auditor);
               },
           .on_connected =

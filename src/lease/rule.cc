@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <set>
 
 namespace bifrost {
 namespace {
@@ -68,6 +69,24 @@ RuleFeatures get_required_features(const Rule& rule) {
          select_feature(rule.bit_rate.has_value(), kFeatureBitRate) |
          select_feature(rule.match.is_count_only, kFeatureCountOnly) |
          select_feature(!rule.source_macs.empty(), kFeatureSourceMacs);
+}
+
+std::vector<std::string> format_source_macs(const Rule& rule) {
+  std::vector<std::string> texts;
+  std::ranges::transform(rule.source_macs, std::back_inserter(texts), format_mac_address);
+  return texts;
+}
+
+Result<std::vector<MacAddress>> parse_source_macs(std::span<const std::string> texts) {
+  if (texts.size() > kMaxSourceMacCount) {
+    return make_input_error("source_macs has over {} addresses", kMaxSourceMacCount);
+  }
+  std::set<MacAddress> macs;
+  for (const std::string& text : texts) {
+    BIFROST_ASSIGN(const MacAddress mac, parse_mac_address(text));
+    macs.insert(mac);
+  }
+  return std::vector(macs.begin(), macs.end());
 }
 
 Result<> check_features(RuleFeatures required, RuleFeatures supported) {

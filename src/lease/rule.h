@@ -5,6 +5,7 @@
 #include <compare>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -121,6 +122,10 @@ struct Rule {
 };
 
 RuleFeatures get_required_features(const Rule& rule);
+
+std::vector<std::string> format_source_macs(const Rule& rule);
+// Sorts the addresses, and rejects more than kMaxSourceMacCount.
+Result<std::vector<MacAddress>> parse_source_macs(std::span<const std::string> texts);
 
 using DropCounts = std::map<RuleMatch, uint64_t>;
 

@@ -47,6 +47,15 @@ void add_bit_rate(const LeaseEntries& entries, size_t link_count, Rule& rule) {
   rule.bit_rate = std::min(sum, kMaxRuleBitRate);
 }
 
+// The peers of the strictest lease include those of the others, which allow more.
+void apply_peer_scope(const PeerScope& scope, Rule& rule) {
+  rule.source_macs = scope.macs;
+  const double fraction = 1 - scope.spared_fraction;
+  rule.rate = std::max(PacketRate{fraction * rule.rate.pps}, kMinRuleRate);
+  if (rule.bit_rate)
+    rule.bit_rate = std::max(BitRate{fraction * rule.bit_rate->bps}, kMinRuleBitRate);
+}
+
 }  // namespace
 
 Rule merge_leases(const RuleMatch& rule_match, const LeaseEntries& entries) {
@@ -82,6 +91,8 @@ Rule merge_leases(const RuleMatch& rule_match, const LeaseEntries& entries) {
   classes.verified_sources = merge_source_lists(source_lists);
   if (classes != ClientClasses{}) rule.classes = std::move(classes);
   add_bit_rate(entries, strictest_entries.size(), rule);
+  if (!rule_match.link.value.empty() && !strictest_entries.empty())
+    apply_peer_scope(strictest_entries.begin()->second->lease.peer_scope, rule);
   return rule;
 }
 

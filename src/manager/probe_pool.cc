@@ -275,6 +275,13 @@ void ProbePool::update_link_kinds() {
   }
 }
 
+void ProbePool::set_peer_tables(const std::vector<Link>& links) {
+  for (Link& link : links_) {
+    const auto reloaded = std::ranges::find(links, link.id, &Link::id);
+    if (reloaded != links.end()) link.peer_table = reloaded->peer_table;
+  }
+}
+
 void ProbePool::build_setup() {
   wire::ProbeSetup& setup = *setup_.mutable_probe_setup();
   setup.Clear();
@@ -288,6 +295,9 @@ void ProbePool::build_setup() {
   }
   const std::string bytes = setup.SerializeAsString();
   setup.set_protected_space_id(XXH3_64bits(bytes.data(), bytes.size()) | 1);
+  for (const Link& link : links_) {
+    if (link.kind == wire::LINK_KIND_IXP) setup.add_ixp_links(link.id.value);
+  }
 }
 
 void ProbePool::send_setup(const Link& link) {

@@ -58,6 +58,8 @@ class ProbePool final : public ProbeClient {
   // One per probed link.
   std::vector<ProbeView> get_probes() const;
   void set_alert_handler(AlertHandler handler) { alert_handler_ = std::move(handler); }
+  // For a reload: takes the tables of those of `links` that the pool has.
+  void set_peer_tables(const std::vector<Link>& links);
 
  private:
   struct Probe {

@@ -5,7 +5,9 @@
 
 #include "common/link_result.h"
 #include "common/metrics.h"
+#include "common/peer_table.h"
 #include "packet/sample_batch.h"
+#include "profile/flooding_peers.h"
 #include "trace/validation.h"
 
 namespace bifrost {
@@ -83,12 +85,32 @@ wire::LookupResponse make_unknown_response(const wire::SampleBatch& batch, Error
   return response;
 }
 
+// The requester learns neither the other peers of an IXP port nor any peer's normal rate.
+void add_peer_names(const Link& link, const wire::LookupResponse& response,
+                    wire::LinkResult& result) {
+  Peers& peers = *result.mutable_peers();
+  if (std::optional<wire::Peer> peer = find_sole_peer(link)) {
+    peer->set_share(1);
+    *peers.Add() = std::move(*peer);
+  }
+  double total_pps = 0;
+  for (const wire::PeerRate& rate : response.peer_rates()) total_pps += get_surplus_pps(rate);
+  for (const wire::PeerRate& rate : response.peer_rates()) {
+    if (rate.mac() == 0 || total_pps == 0) continue;
+    wire::Peer peer = name_ixp_peer(link, rate.mac());
+    peer.set_share(get_surplus_pps(rate) / total_pps);
+    merge_peer(peer, peers);
+  }
+  keep_largest_peers(peers);
+}
+
 void add_link_result(const IncomingRequest& request, const Link& link,
                      wire::LookupResponse response, wire::QueryAnswer& answer) {
   if (response.results().empty()) return;
   wire::LinkResult& result = *answer.add_links();
   result.set_link(link.id.value);
   set_link_kind(link.get_requester_view(request.request->roster_version()), result);
+  if (request.request->query().has_watch()) add_peer_names(link, response, result);
   *result.mutable_results() = std::move(*response.mutable_results());
   if (request.on_link_result) request.on_link_result(result);
 }

@@ -50,7 +50,7 @@ size_t get_upper_layer_header_size(const PacketSpec& spec) {
 }
 
 void write_link_header(const PacketSpec& spec, LinkType link_type, FieldWriter& writer) {
-  static constexpr std::array<uint8_t, 12> kMacAddresses = {2, 0, 0, 0, 0, 2, 2, 0, 0, 0, 0, 1};
+  static constexpr MacAddress kDestinationMac = {2, 0, 0, 0, 0, 2};
   const uint16_t ip_type =
       spec.destination.is_ipv6 ? frame_format::kEtherTypeIpv6 : frame_format::kEtherTypeIpv4;
   const uint16_t inner_type = spec.mpls_label ? frame_format::kEtherTypeMpls : ip_type;
@@ -62,7 +62,8 @@ void write_link_header(const PacketSpec& spec, LinkType link_type, FieldWriter& 
       writer.write_u32(spec.destination.is_ipv6 ? 24 : 2);
       return;
     case LinkType::kEthernet:
-      writer.write_bytes(kMacAddresses);
+      writer.write_bytes(kDestinationMac);
+      writer.write_bytes(spec.source_mac);
       writer.write_u16(outer_type);
       break;
     case LinkType::kLinuxSll:

@@ -9,9 +9,12 @@
 #include "common/address.h"
 #include "common/clock.h"
 #include "common/enum_names.h"
+#include "common/mac_address.h"
 #include "packet/packet_parser.h"
 
 namespace bifrost {
+
+inline constexpr MacAddress kDefaultSourceMac = {2, 0, 0, 0, 0, 1};
 
 // The defaults describe a TCP SYN. The address family is that of `destination`.
 struct PacketSpec {
@@ -40,6 +43,7 @@ struct PacketSpec {
   std::optional<uint16_t> vlan_id;             // Ignored for link types without an EtherType.
   std::optional<uint32_t> mpls_label;          // The same.
   std::optional<uint16_t> icmp_type_and_code;  // Absent: an echo request.
+  MacAddress source_mac = kDefaultSourceMac;   // Only for Ethernet.
 };
 
 inline constexpr size_t kMaxPayloadSize = 1500;

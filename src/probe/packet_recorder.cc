@@ -32,6 +32,7 @@ void PacketRecorder::sample_packets(const PacketBatch& batch, Recording& recordi
   const TimePoint now = clock_.now();
   recording.rate_sampler.add_packets(batch);
   recording.filter_counter.add_packets(batch);
+  if (recording.peer_recorder) recording.peer_recorder->add_packets(batch);
   recording.silence_tracker.add_packets(batch.packet_count, now);
   if (!recording.sample_ring.is_sampling() && !recording.handshake_recorder.is_recording()) return;
   const auto max_read_delay_ms = uint32_t(to_milliseconds(now - drained_through_) + 1);
@@ -44,6 +45,12 @@ void PacketRecorder::sample_packets(const PacketBatch& batch, Recording& recordi
     recording.flow_table.add_packets(batch, columns, recording.handshake_recorder.get_servers(),
                                      now);
   }
+}
+
+void PacketRecorder::set_peer_recorder(std::unique_ptr<PeerRecorder> recorder) {
+  records_peers_ = recorder != nullptr;
+  visit_recording(wire::DIRECTION_IN,
+                  [&](Recording& recording) { recording.peer_recorder = std::move(recorder); });
 }
 
 void PacketRecorder::report_gap(Direction direction, const CoverageGap& gap) {

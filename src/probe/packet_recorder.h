@@ -3,6 +3,7 @@
 // thread.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <mutex>
 #include <optional>
@@ -13,6 +14,7 @@
 #include "probe/filter_counter.h"
 #include "probe/flow_table.h"
 #include "probe/handshake_recorder.h"
+#include "probe/peer_recorder.h"
 #include "probe/rate_sample.h"
 #include "probe/sample_ring.h"
 #include "probe/silence_tracker.h"
@@ -29,7 +31,8 @@ struct Recording {
   FilterCounter filter_counter;
   SilenceTracker silence_tracker;
   uint64_t new_packet_count = 0;
-  uint64_t surge_packet_count = UINT64_MAX;  // Reaching it reports a surge, once.
+  uint64_t surge_packet_count = UINT64_MAX;     // Reaching it reports a surge, once.
+  std::unique_ptr<PeerRecorder> peer_recorder;  // Only inbound on an IXP port.
 };
 
 struct InputProgress {
@@ -45,8 +48,14 @@ class PacketRecorder final : public PacketSink {
                  std::function<void()> on_surge);
 
   void record_packets(Direction direction, const PacketBatch& batch) override;
+  bool needs_source_macs(Direction direction) const override {
+    return direction == wire::DIRECTION_IN && records_peers_.load(std::memory_order_relaxed);
+  }
   void report_gap(Direction direction, const CoverageGap& gap) override;
   void mark_drained(TimePoint time) override;
+
+  // Null stops the recording of peers.
+  void set_peer_recorder(std::unique_ptr<PeerRecorder> recorder);
 
   // Returns nullopt unless this recorder has `direction`. Never waits for a batch.
   std::optional<InputProgress> take_progress(Direction direction);
@@ -64,6 +73,7 @@ class PacketRecorder final : public PacketSink {
 
   const Clock& clock_;
   const std::function<void()> on_surge_;
+  std::atomic<bool> records_peers_ = false;
   std::mutex recording_mutex_;                          // Taken once per batch.
   std::array<std::optional<Recording>, 2> recordings_;  // Indexed by Direction.
 

@@ -169,6 +169,11 @@ void ProbeService::handle_setup(const wire::ProbeSetup& setup) {
     spdlog::error("ignored a setup message with an invalid prefix");
     return;
   }
+  if (std::ranges::count(setup.ixp_links(), transport_.get_local_node().name) == 0) {
+    peer_monitor_.reset();
+  } else if (!peer_monitor_) {
+    peer_monitor_.emplace(loop_, recorders_, monitor_.get_ceilings());
+  }
   own_prefixes_ = *own_prefixes;
   sampler_.set_own_prefixes(*own_prefixes);
   store_own_prefixes(setup);
@@ -228,6 +233,10 @@ wire::LookupResponse ProbeService::build_lookup_response(
     }
     *response.add_results() = std::move(message);
   }
+  if (peer_monitor_ && has_watch && !response.results().empty()) {
+    const auto peers = peer_monitor_->report_flooding_peers(watched_filters);
+    response.mutable_peer_rates()->Add(peers.begin(), peers.end());
+  }
   return response;
 }
 
@@ -276,7 +285,8 @@ Result<> ProbeService::handle_evidence_request(const NodeId& manager,
        .timeout = kEvidenceTimeout,
        .directions = {request.direction()},
        .waits_for_input = false},
-      [this, manager, filter, request_id = request.request_id()](const SearchResult& search) {
+      [this, manager, filter, is_inbound = request.direction() == wire::DIRECTION_IN,
+       request_id = request.request_id()](const SearchResult& search) {
         Envelope message;
         wire::EvidenceResponse& response = *message.mutable_evidence_response();
         response.set_request_id(request_id);
@@ -286,6 +296,10 @@ Result<> ProbeService::handle_evidence_request(const NodeId& manager,
           response.set_expected_false_matches(
               searcher_.get_window_false_matches(search, result.direction, filter.destination));
         }
+        if (peer_monitor_ && is_inbound) {
+          const auto peers = peer_monitor_->report_peers(filter);
+          response.mutable_peer_rates()->Add(peers.begin(), peers.end());
+        }
         transport_.send(manager, message);
       });
 }
@@ -293,6 +307,7 @@ Result<> ProbeService::handle_evidence_request(const NodeId& manager,
 void ProbeService::run_tick() {
   recorders_.synchronize_inputs();
   monitor_.close_slice();
+  if (peer_monitor_) peer_monitor_->close_slice();
   sampler_.start_slice();
   for (const Direction direction : kDirections) {
     profiles_.learn_seconds(direction, monitor_.take_seconds(direction));

@@ -13,6 +13,7 @@
 #include "common/transport.h"
 #include "probe/digest_searcher.h"
 #include "probe/flood_detector.h"
+#include "probe/peer_monitor.h"
 #include "probe/sample_responder.h"
 
 namespace bifrost {
@@ -78,6 +79,7 @@ class ProbeService {
   RecorderGroup recorders_;
   DigestSearcher searcher_;
   TrafficMonitor monitor_;
+  std::optional<PeerMonitor> peer_monitor_;  // On an IXP port.
   PacketSampler sampler_;
   ProfileKeeper profiles_;
   SampleResponder sample_responder_;

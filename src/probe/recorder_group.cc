@@ -18,6 +18,13 @@ PacketSink& RecorderGroup::add_recorder(std::span<const Direction> directions) {
       std::make_unique<PacketRecorder>(loop_, store_, directions, on_surge));
 }
 
+void RecorderGroup::set_peer_recording(bool is_enabled) {
+  for (const auto& recorder : recorders_) {
+    recorder->set_peer_recorder(is_enabled ? std::make_unique<PeerRecorder>(loop_.generate_random())
+                                           : nullptr);
+  }
+}
+
 void RecorderGroup::synchronize_inputs() {
   for (const auto& drain : drain_handlers_) drain();
   for (const Direction direction : kDirections) {

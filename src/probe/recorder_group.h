@@ -27,6 +27,9 @@ class RecorderGroup {
   // `handler` runs on the loop's thread when a Recording reaches its surge_packet_count.
   void set_surge_handler(std::function<void()> handler) { surge_handler_ = std::move(handler); }
 
+  // Gives each input a PeerRecorder, or removes them.
+  void set_peer_recording(bool is_enabled);
+
   // Runs the drain handlers, moves the reported gaps to the store and updates
   // get_drained_through(). A direction without an input is a gap.
   void synchronize_inputs();

@@ -9,6 +9,7 @@ enum {
   kXdpNoSlot = kXdpSlotCount,
   kXdpMaxSourceCount = 16,
   kXdpMaxRangeCount = 16,
+  kXdpMaxSourceMacCount = 64,
   kXdpVerifiedSetSize = 4096,
   kXdpVerifiedBitmapOrder = 16,
   kXdpHashKeyCount = 11,
@@ -76,11 +77,13 @@ struct XdpRule {
   __u32 next_slot;  // In this rule's chain, or kXdpNoSlot.
   __u32 verified_set_index;
   struct XdpMatch match;
+  __u32 source_mac_count;  // 0: any address.
   // A rule on ICMP has no verified sources, and uses that bucket for path MTU errors.
   struct XdpBucket retransmitted, verified, general;
   struct XdpBucket path_mtu_bytes, general_bytes;
   struct XdpPrefixList sources, excluded_sources;
   struct XdpRangeList protocols, source_ports, destination_ports;
+  __u64 source_macs[kXdpMaxSourceMacCount];  // Network order, in the first 6 bytes.
 } __attribute__((aligned(64)));
 
 // Source networks: the first 3 or 6 bytes of an address, as a big-endian number.

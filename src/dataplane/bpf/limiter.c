@@ -65,6 +65,15 @@ __noinline int matches_ranges(const struct XdpRule* rule, const struct Packet* p
          contains_number(&rule->destination_ports, bpf_ntohs((__u16)(packet->header[0] >> 16)));
 }
 
+__noinline int matches_source_mac(const struct XdpRule* rule, __u64 mac) {
+  if (!rule) return false;
+  const __u32 count = READ_ONCE(rule->source_mac_count);
+  for (__u32 index = 0; index < kXdpMaxSourceMacCount && index < count; ++index) {
+    if (READ_ONCE(rule->source_macs[index]) == mac) return true;
+  }
+  return count == 0;
+}
+
 static __always_inline bool matches_rule(const struct XdpRule* rule, const struct Packet* packet) {
   const struct XdpMatch* match = &rule->match;
   return (packet->protocol & match->protocol_mask) == match->protocol &&
@@ -75,7 +84,8 @@ static __always_inline bool matches_rule(const struct XdpRule* rule, const struc
          !(packet->is_fragment ? match->excludes_fragments : match->requires_fragment) &&
          (match->vlan_id == 0 || match->vlan_id == packet->vlan_id) &&
          (!match->has_source_conditions || matches_sources(rule, packet)) &&
-         (!match->has_range_conditions || matches_ranges(rule, packet));
+         (!match->has_range_conditions || matches_ranges(rule, packet)) &&
+         (rule->source_mac_count == 0 || matches_source_mac(rule, packet->source_mac));
 }
 
 // Concurrent cores can each overdraw one packet, which the following packets repay.
@@ -259,6 +269,10 @@ static __always_inline bool should_drop(const struct Frame* frame, __u32 interfa
   const struct XdpChains* chains = bpf_map_lookup_elem(&destinations, &key);
   if (!chains || !parse_upper_layer(frame, &packet)) return false;
   if (is_outbound && is_neighbor_discovery(&packet)) return false;
+  __u64 buffer;
+  const __u16* mac = (const __u16*)get_bytes(frame, ETH_ALEN, &buffer, ETH_ALEN);
+  // The target is little-endian.
+  if (mac) packet.source_mac = mac[0] | (__u64)mac[1] << 16 | (__u64)mac[2] << 32;
   const int narrowed_slot = chains->first_narrowed_slot, plain_slot = chains->first_plain_slot;
   return (narrowed_slot != kXdpNoSlot && apply_chain(narrowed_slot, &packet) < 0) ||
          apply_chain(plain_slot, &packet) < 0;

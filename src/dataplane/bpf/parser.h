@@ -32,9 +32,10 @@ struct Frame {
 struct Packet {
   __u64 source[2];  // Network order. IPv4 uses the first 4 bytes; the rest are zero.
   __u64 destination[2];
-  __u64 header[2];  // Valid up to `header_size`.
-  __u32 offset;     // Of the next header to parse.
-  __u32 length;     // From `offset` to the end of the IP packet.
+  __u64 header[2];   // Valid up to `header_size`.
+  __u64 source_mac;  // In the first 6 bytes. The limiter sets it.
+  __u32 offset;      // Of the next header to parse.
+  __u32 length;      // From `offset` to the end of the IP packet.
   __u32 header_size;
   __u32 total_size;  // Of the IP packet.
   __u16 ether_type;  // Network order.

@@ -125,6 +125,9 @@ void EntryRecord::inherit_findings(const wire::IncidentFindings& findings) {
     entries_[get_directed_link(message)] = decode_named_entry(message, EntryKind::kReentry);
     rates[get_directed_link(message)] = {get_pps(message), 0};
   }
+  for (const auto* list : {&findings.ingress(), &findings.reentries()}) {
+    for (const EntryMessage& message : *list) peers_[get_directed_link(message)] = message.peers();
+  }
   if (!rates.empty()) first_name_time_ = TimePoint::min();
   const bool has_share = !findings.ingress().empty() && findings.ingress(0).share() > 0;
   rates_.inherit_rates(rates,
@@ -168,6 +171,27 @@ void EntryRecord::add_hidden_rates(const CountFinder& find_count) {
     if (pps > rate.pps) rates_.add_hidden_entry(link, {pps, rate.first_entry_pps > 0 ? pps : 0});
     return pps > 0;
   });
+}
+
+// The peers that flood now come first. Those that the flood has left stay, with a share of 0.
+Peers EntryRecord::list_peers(const DirectedLink& link, const CountFinder& find_count) const {
+  const auto recorded = peers_.find(link);
+  Peers earlier = recorded == peers_.end() ? Peers() : recorded->second;
+  const std::shared_ptr<const Peers> current = find_count(link).value_or(LinkCount{}).peers;
+  if (!current) return earlier;
+  Peers peers = *current;
+  for (wire::Peer& peer : earlier) {
+    peer.clear_share();
+    merge_peer(peer, peers);
+  }
+  keep_largest_peers(peers);
+  return peers;
+}
+
+void EntryRecord::record_peers(const CountFinder& find_count) {
+  for (const auto& [link, entry] : entries_) {
+    if (is_named(entry)) peers_[link] = list_peers(link, find_count);
+  }
 }
 
 bool EntryRecord::record_plan(const std::string& incident_id, const LimitPlan& plan,
@@ -228,6 +252,7 @@ void EntryRecord::record_path(const SampleStream& stream) {
 void EntryRecord::record_rates(const SampleStream& stream, const RoundOutcome& outcome,
                                const CountFinder& find_count, const FloodState& flood) {
   add_hidden_rates(find_count);
+  record_peers(find_count);
   if (has_named_entry()) first_name_time_ = std::min(first_name_time_, outcome.start_time);
   const bool may_be_limited = first_name_time_ < outcome.start_time;
   // The traffic before and after a flood does not dilute its entries' shares.
@@ -325,6 +350,8 @@ void EntryRecord::add_to_findings(const CountFinder& find_count,
     const EntryVerdict& entry = entries_.at(*link);
     EntryMessage& message = *select_list(entry, findings).Add() = encode_entry(*link, entry);
     message.set_unlimited_pps(pps);
+    if (entry.verdict != wire::VERDICT_LEGITIMATE)
+      *message.mutable_peers() = list_peers(*link, find_count);
     const auto state = limit_states_.find(*link);
     message.set_limit_state(state == limit_states_.end() ? wire::LIMIT_STATE_NO_FLOOD
                                                          : state->second);

@@ -32,6 +32,8 @@ class EntryRecord {
  private:
   void add_limited_entries(const LimitPlan& plan, const LeaseSet& leases,
                            std::map<DirectedLink, EntryVerdict>& entries);
+  void record_peers(const CountFinder& find_count);
+  Peers list_peers(const DirectedLink& link, const CountFinder& find_count) const;
   void add_hidden_rates(const CountFinder& find_count);
   void add_missing_rates(const SampleStream& stream, const RoundOutcome& outcome,
                          const CountFinder& find_count, double flood_pps);
@@ -42,6 +44,7 @@ class EntryRecord {
   LimitStates limit_states_;                // Of the latest plan, like the next.
   Proposals proposals_;
   EntryRates rates_;
+  std::map<DirectedLink, Peers> peers_;           // Of named entries.
   TimePoint first_name_time_ = TimePoint::max();  // The start of that round.
   std::map<DirectedLink, wire::IncidentFindings::PathLink> path_;
   std::set<Vector> vectors_;

@@ -87,6 +87,7 @@ void LinkCounts::record_outcome(const RoundOutcome& outcome) {
     }
     for (const LinkObservation& link : outcome.result->find_member(asn)->links) {
       auto& counts = member.links[link.link] = decode_counts(*outcome.filters, link.rates, time);
+      for (LinkCount& count : counts | std::views::values) count.peers = link.peers;
       if (const auto previous = previous_links.find(link.link); previous != previous_links.end())
         keep_recent_peaks(previous->second, counts);
       if (!has_capacity_for(ceilings_pps_, link.link)) continue;

@@ -20,6 +20,7 @@ struct LinkCount {
   double recent_peak_pps = offered_pps;
   TimePoint recent_peak_time = time;
   double bits_per_packet = 0;  // The mean of the IP packets. 0 if the probe does not report it.
+  std::shared_ptr<const Peers> peers;  // Of the link, whatever the filter. May be null.
 };
 
 class LinkCounts {

@@ -45,7 +45,7 @@ TEST(ManagerConfigTest, RejectsInconsistentLinks) {
   EXPECT_THAT(get_error_message(circuit + "id = 'c'\ncircuit_id = 'east'\n" + circuit +
                                 "id = 'd'\ncircuit_id = 'EAST'"),
               HasSubstr("the same circuit_id"));
-  EXPECT_THAT(get_error_message("[[links]]\nid = 'c'\nkind = 'external'\npeer_asn = 1"),
+  EXPECT_THAT(get_error_message("[[links]]\nid = 'c'\nkind = 'scrubber'\npeer_asn = 1"),
               HasSubstr("manager.toml:28"));
 }
 

@@ -14,6 +14,7 @@ constexpr TimePoint kRouterTime(500h);
 bool is_same_rule(const Rule& left, const Rule& right) {
   return left.match == right.match && left.rate == right.rate && left.expiry == right.expiry &&
          left.annotations == right.annotations && left.classes == right.classes &&
+         left.source_macs == right.source_macs &&
          left.dropped_packet_count == right.dropped_packet_count;
 }
 
@@ -21,6 +22,8 @@ TEST(SocketProtocolTest, RoundTripsCommandsAndReplies) {
   EXPECT_TRUE(rc::check([](uint64_t sequence) {
     Rule rule = generate_rule(kRouterTime + 60s);
     rule.match.is_count_only = sequence % 2 == 0;
+    if (sequence % 3 == 0)
+      rule.source_macs = {decode_mac_address(0), decode_mac_address(sequence | 1)};
     const auto command = parse_socket_command(
         format_socket_command({sequence, SocketOperation::kSet, rule}, kRouterTime), kRouterTime);
     RC_ASSERT(command.value().sequence == sequence);
@@ -48,6 +51,7 @@ TEST(SocketProtocolTest, PlainRuleHasOnlyTheFieldsOfTheFirstVersion) {
 TEST(SocketProtocolTest, LargestRuleFitsACommand) {
   Rule rule = make_rule("2001:db8::1", kRouterTime);
   rule.annotations.assign(kMaxLeasesPerMatch, std::string(kMaxAnnotationLength, 'a'));
+  rule.source_macs.resize(kMaxSourceMacCount);
   const Prefix host = *parse_prefix("ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff");
   rule.match.filter.pattern.sources.assign(HeaderPattern::kMaxSourceCount, host);
   rule.match.filter.pattern.excluded_sources = rule.match.filter.pattern.sources;

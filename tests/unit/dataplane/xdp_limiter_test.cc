@@ -56,6 +56,28 @@ class XdpLimiterTest : public XdpFixture {
   std::unique_ptr<XdpLimiter> limiter_;
 };
 
+TEST_F(XdpLimiterTest, LimitsOnlyItsSourceMacsOnBothHooks) {
+  PacketSpec last_peer = make_syn();
+  last_peer.source_mac = {2, 1, 2, 3, 4, kMaxSourceMacCount};
+  for (const bool uses_tc_ingress : {false, true}) {
+    config_.uses_tc_ingress = uses_tc_ingress;
+    restart_limiter();
+    Rule rule = make_strict_rule();
+    for (uint8_t index = 1; index <= kMaxSourceMacCount; ++index) {
+      rule.source_macs.push_back({2, 1, 2, 3, 4, index});
+    }
+    ASSERT_EQ(get_refusal(rule), "");
+    restart_limiter();
+    EXPECT_EQ(list_rules().at(0).source_macs, rule.source_macs);
+    EXPECT_EQ(count_delivered(), 20);
+    EXPECT_EQ(count_delivered("edge-peer", last_peer), 5);
+    rule.source_macs = {kDefaultSourceMac};
+    ASSERT_EQ(get_refusal(rule), "");
+    EXPECT_EQ(count_delivered(), 0);
+    EXPECT_EQ(count_delivered("edge-peer", last_peer), 20);
+  }
+}
+
 TEST_F(XdpLimiterTest, LimitsOnlyItsLinkAndDirectionOnBothHooks) {
   for (const bool uses_tc_ingress : {false, true, false}) {
     config_.uses_tc_ingress = uses_tc_ingress;

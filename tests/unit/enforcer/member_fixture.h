@@ -37,6 +37,7 @@ class ScriptedProbes final : public ProbeClient {
     wire::EvidenceResponse response;
     response.set_match_count(request.samples().ages_ms_size());
     response.set_expected_false_matches(expected_false_matches);
+    response.mutable_peer_rates()->Add(peer_rates.begin(), peer_rates.end());
     send_response(response, on_done);
   }
 
@@ -45,6 +46,7 @@ class ScriptedProbes final : public ProbeClient {
                              {{"transit"}, wire::LINK_KIND_MEMBER, Asn{1}, Endpoint{}, "0"}};
   std::map<std::string, wire::LookupResponse> lookup_responses;  // By link.
   double expected_false_matches = 0.01;
+  std::vector<wire::PeerRate> peer_rates;
   bool is_down = false;
   int evaluation_count = 0;
 
