@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "capture/carrier_monitor.h"
+#include "capture/overload_detector.h"
 #include "capture/packet_ring.h"
 #include "capture/sockets.h"
+#include "common/recent_warnings.h"
 
 namespace bifrost {
 namespace {
@@ -22,7 +24,9 @@ class AfPacketInput final : public CaptureInput {
         sink_(sink),
         dispatcher_(options.interface_name, options.frames, sink),
         drained_through_(clock.now()),
-        drop_counter_(get_counter("probe_kernel_drops_total", "Packets lost to a full ring.")) {}
+        drop_counter_(get_counter("probe_kernel_drops_total", "Packets lost to a full ring.")),
+        discard_counter_(get_counter("probe_overload_drops_total",
+                                     "Packets of a backlog that an overloaded input discarded.")) {}
 
   // Joins the fanout group `group_id` if it is set.
   Result<> open_ring(std::optional<uint16_t> group_id) {
@@ -60,6 +64,8 @@ class AfPacketInput final : public CaptureInput {
     const bool has_caught_up = consume_blocks();
     const PacketRing::Statistics statistics = ring_->take_statistics();
     const TimePoint now = clock_.now();
+    const uint64_t lost_count = statistics.drop_count + std::exchange(discarded_count_, 0);
+    dispatcher_.add_local_loss(lost_count);
     dispatcher_.flush(previous, now);
     if (statistics.drop_count > 0) {
       drop_counter_.Increment(statistics.drop_count);
@@ -86,12 +92,36 @@ class AfPacketInput final : public CaptureInput {
       const TimePoint now = clock_.now();
       if (!ring_->consume_block(dispatcher_)) {
         caught_up_at_ = now;
+        overload_detector_.record_empty_ring();
+        ring_->take_consumed_count();
         if (ring_->is_empty()) drained_through_ = now;
         return true;
       }
       drained_through_ = std::max(drained_through_, caught_up_at_);
+      if (overload_detector_.is_check_due(now) &&
+          overload_detector_.check_backlog(ring_->count_ready_blocks(), now)) {
+        discard_backlog();
+        break;
+      }
     }
     return false;
+  }
+
+  // A reader that is too slow would record each packet seconds after its arrival, where no lookup
+  // searches for it. Recent packets are worth more than those of the backlog.
+  void discard_backlog() {
+    const TimePoint now = clock_.now();
+    const uint64_t count = ring_->discard_blocks(ring_->count_ready_blocks());
+    const uint64_t read_count = ring_->take_consumed_count();
+    discarded_count_ += count;
+    discard_counter_.Increment(double(count));
+    record_warning(options_.interface_name + "overload",
+                   fmt::format("input {}: packets arrive faster than they are read; raise "
+                               "thread_count, or give the probe more CPU time",
+                               options_.interface_name));
+    dispatcher_.report_gap({wire::GAP_REASON_CAPTURE_DROPS, drained_through_, clock_.now(),
+                            double(count) / double(count + read_count)});
+    caught_up_at_ = drained_through_ = now;
   }
 
   void reopen_ring() {
@@ -131,7 +161,10 @@ class AfPacketInput final : public CaptureInput {
   TimePoint caught_up_at_;
   TimePoint next_reopen_time_;
   bool has_logged_outage_ = false;
+  OverloadDetector overload_detector_;
+  uint64_t discarded_count_ = 0;  // In the current drain().
   prometheus::Counter& drop_counter_;
+  prometheus::Counter& discard_counter_;
 };
 
 }  // namespace

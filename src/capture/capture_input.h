@@ -16,6 +16,11 @@ inline constexpr std::array<Direction, 2> kDirections = {wire::DIRECTION_IN, wir
 // No link's MTU is larger, so the capturing host merged a longer packet from several.
 inline constexpr size_t kMaxJumboPacketSize = 9216;
 
+// Rates include at most this many lost packets for each recorded one.
+inline constexpr double kMaxLossRatio = 100;
+
+class LinkSplitter;
+
 // Receives one input's packets, on that input's thread.
 class PacketSink {
  public:
@@ -25,8 +30,15 @@ class PacketSink {
   // Applies from the next batch. See PacketBatch::source_macs.
   virtual bool needs_source_macs(Direction /*direction*/) const { return false; }
   virtual void report_gap(Direction direction, const CoverageGap& gap) = 0;
+  // An estimate of the packets of recent gaps, which resemble the recently recorded ones.
+  virtual void report_lost_packets(Direction /*direction*/, double /*packet_count*/) {}
+  // `input`, which is about to be recorded, may stand for other packets of its flow.
+  virtual void mark_flow_uncertain(Direction /*direction*/, const DigestInput& /*input*/) {}
   // Every packet that reached the input before `time` has been recorded or lies in a reported gap.
   virtual void mark_drained(TimePoint time) = 0;
+
+  // Returns null for the sink of one link.
+  virtual const LinkSplitter* get_splitter() const { return nullptr; }
 };
 
 // Used by one thread at a time.

@@ -3,15 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
-#include "common/protocol_limits.h"
 #include "common/recent_warnings.h"
-#include "common/text.h"
 #include "packet/frame_format.h"
-#include "packet/link_headers.h"
 
 namespace bifrost {
 namespace {
+
+// Lost frames are divided among the links and directions like the frames of about twice this time.
+constexpr Duration kRecentCountHalfLife = 250ms;
 
 // Returns 0 for a frame without a tag.
 uint16_t find_vlan_id(const Frame& frame) {
@@ -32,42 +33,23 @@ bool contains_value(const std::vector<T>& values, T value) {
   return is_found;
 }
 
-std::string_view describe_loss(SkipReason reason) {
-  switch (reason) {
-    case SkipReason::kMerged:
-      return "packets were merged by an offload or exceed mtu_bytes; run `ethtool -K INTERFACE gro "
-             "off lro off tso off gso off tx off` on the capturing host and, for a veth, on its "
-             "peer, or raise mtu_bytes";
-    case SkipReason::kTruncated:
-      return "frames are cut before the end of the digest input; raise the snapshot length";
-    default:
-      return "frames have a link type or link header that this input cannot read, such as MACsec, "
-             "a pseudowire or an unknown EtherType; exclude them from the mirror";
-  }
-}
-
 }  // namespace
-
-bool FrameOptions::has_direction(Direction direction) const {
-  if (direction_rule == DirectionRule::kVlan) return !vlan_ids[direction].empty();
-  return direction_rule !=
-         (direction == wire::DIRECTION_IN ? DirectionRule::kOutbound : DirectionRule::kInbound);
-}
 
 FrameDispatcher::FrameDispatcher(std::string input_name, FrameOptions options, PacketSink& sink)
     : input_name_(std::move(input_name)),
       options_(std::move(options)),
       sink_(sink),
+      skips_(input_name_),
+      input_feed_(options_, skips_, sink),
       undirected_counter_(get_counter("probe_undirected_frames_total",
                                       "Frames that the input's direction rule does not select.")),
+      unmapped_counter_(get_counter("probe_unmapped_frames_total",
+                                    "Frames whose VLAN or tunnel identifier belongs to no link.")),
       upstream_drop_counter_(
           get_counter("probe_upstream_drops_total",
                       "Frames missing from a tunnel's sequence or dropped by a pcapng sender.")) {
   for (const MacAddress& address : options_.local_macs) {
     local_macs_.push_back(encode_mac_address(address));
-  }
-  for (Channel& channel : channels_) {
-    channel.offload_detector = OffloadDetector(options_.offloads == OffloadState::kOn);
   }
   if (options_.sequence_merger) merger_reader_index_ = options_.sequence_merger->add_reader();
 }
@@ -81,6 +63,7 @@ FrameDispatcher::FrameDispatcher(std::string input_name, FrameOptions options, P
   }
   SequenceRun* const run = sequence_runs_.empty() ? nullptr : &sequence_runs_.back();
   if (run != nullptr && run->first.session_key == sequence.session_key &&
+      run->first.link_identifier == sequence.link_identifier &&
       run->first.number + run->count == sequence.number) {
     ++run->count;
   } else {
@@ -111,13 +94,15 @@ FrameDispatcher::FrameDispatcher(std::string input_name, FrameOptions options, P
         if (contains_value(options_.vlan_ids[direction], find_vlan_id(frame))) return direction;
       }
       break;
+    case DirectionRule::kLink:
+      break;
   }
   return kDirections.size();
 }
 
 [[gnu::always_inline]] inline void FrameDispatcher::queue_frame(DirectionRule rule,
                                                                 const Frame& frame,
-                                                                FrameFlags flags) {
+                                                                FrameFlags flags, LinkFeed& feed) {
   const bool needs_ethernet = rule == DirectionRule::kMac || rule == DirectionRule::kVlan;
   if (needs_ethernet && !has_ethernet_header(frame)) [[unlikely]] {
     return skip_frames(SkipReason::kUnsupportedLinkType, 1);
@@ -125,19 +110,42 @@ FrameDispatcher::FrameDispatcher(std::string input_name, FrameOptions options, P
   const size_t direction = find_direction(rule, frame, flags);
   if (direction == kDirections.size()) {
     ++undirected_count_;
+  } else if (flags.is_merged) [[unlikely]] {
+    feed.skip_merged_frame(kDirections[direction]);
+  } else {
+    feed.queue_frame(kDirections[direction], frame.bytes, frame.link_type);
+  }
+}
+
+[[gnu::always_inline]] inline void FrameDispatcher::split_frame(DirectionRule rule, Frame& frame,
+                                                                FrameFlags flags) {
+  const bool is_split_by_vlan = options_.split_rule == SplitRule::kVlan;
+  if (is_split_by_vlan && frame.has_sequence) track_sequence(frame.sequence);
+  if (is_split_by_vlan && frame.stripped_vlan_id == 0 && !has_ethernet_header(frame)) [[unlikely]] {
+    return skip_frames(flags.is_merged ? SkipReason::kMerged : SkipReason::kUnsupportedLinkType, 1);
+  }
+  const uint32_t identifier = is_split_by_vlan ? find_vlan_id(frame) : frame.tunnel_id;
+  const auto route = routes_.find(identifier);
+  if (route == routes_.end()) [[unlikely]] {
+    ++unmapped_count_;
+    unmapped_identifier_ = identifier;
     return;
   }
-  Channel& channel = channels_[direction];
-  if (flags.is_merged) [[unlikely]] {
-    ++channel.batch.skip_counts[static_cast<size_t>(SkipReason::kMerged)];
-    return;
+  if (!is_split_by_vlan && frame.has_sequence) {
+    frame.sequence.link_identifier = identifier;
+    track_sequence(frame.sequence);
   }
-  if (channel.queued_count == channel.queued_frames.size() ||
-      channel.queued_link_type != frame.link_type) [[unlikely]] {
-    parse_queued_frames(kDirections[direction]);
-    channel.queued_link_type = frame.link_type;
+  SplitLink& link = *route->second.link;
+  if (!link.has_queued_frames) {
+    link.has_queued_frames = true;
+    queued_links_.push_back(&link);
+    activate_link(link);
   }
-  channel.queued_frames[channel.queued_count++] = {frame.bytes.data(), frame.bytes.size()};
+  if (rule == DirectionRule::kLink) {
+    rule = route->second.direction == wire::DIRECTION_IN ? DirectionRule::kInbound
+                                                         : DirectionRule::kOutbound;
+  }
+  queue_frame(rule, frame, flags, *link.feed);
 }
 
 [[gnu::noinline]] bool FrameDispatcher::is_from_unlisted_sender(ByteSpan outer_frame,
@@ -153,16 +161,17 @@ FrameDispatcher::FrameDispatcher(std::string input_name, FrameOptions options, P
   return true;
 }
 
-template <DirectionRule kRule, bool kHasTunnel>
+template <DirectionRule kRule, bool kHasTunnel, bool kIsSplit>
 [[gnu::flatten, gnu::noinline]] void FrameDispatcher::sort_frames_by_rule(size_t frame_count,
                                                                           LinkType link_type,
                                                                           auto get_frame) {
+  const DirectionRule rule = kIsSplit ? options_.direction_rule : kRule;
   const TunnelOptions tunnel = options_.tunnel.value_or(TunnelOptions());
   const bool checks_sender = !options_.tunnel_senders.empty();
   for (size_t index = 0; index < frame_count; ++index) {
     const auto& [bytes, flags] = get_frame(index);
     // On a mirror port, the host's own transmissions are not traffic of the link.
-    if (flags.is_sent_by_host && kRule != DirectionRule::kHost) continue;
+    if (flags.is_sent_by_host && rule != DirectionRule::kHost) continue;
     // GCC 12 copies a whole span through the stack, which stalls the loads of its fields.
     Frame frame{{bytes.data(), bytes.size()}, link_type, flags.stripped_vlan_id};
     if constexpr (kHasTunnel) {
@@ -175,41 +184,54 @@ template <DirectionRule kRule, bool kHasTunnel>
         skip_frames(*reason, 1);
         continue;
       }
-      if (frame.has_sequence) track_sequence(frame.sequence);
+      if (!kIsSplit && frame.has_sequence) track_sequence(frame.sequence);
     }
-    queue_frame(kRule, frame, flags);
+    if constexpr (kIsSplit) {
+      split_frame(rule, frame, flags);
+    } else {
+      queue_frame(rule, frame, flags, input_feed_);
+    }
   }
 }
 
-// Each combination of options has its own loop, which tests none of them per frame.
+// Without a split rule, each combination of options has its own loop, which tests none per frame.
 void FrameDispatcher::sort_frames(size_t frame_count, LinkType link_type, const auto& get_frame) {
+  const auto sort_by_rule = [&]<DirectionRule kRule, bool kIsSplit>() {
+    options_.tunnel
+        ? sort_frames_by_rule<kRule, true, kIsSplit>(frame_count, link_type, get_frame)
+        : sort_frames_by_rule<kRule, false, kIsSplit>(frame_count, link_type, get_frame);
+  };
+  if (options_.split_rule != SplitRule::kNone) {
+    update_routes();
+    sort_by_rule.template operator()<DirectionRule::kLink, true>();
+    for (SplitLink* link : queued_links_) {
+      link->has_queued_frames = false;
+      for (const Direction direction : kDirections) link->feed->parse_queued_frames(direction);
+    }
+    queued_links_.clear();
+    return;
+  }
   const auto sort_if_selected = [&]<DirectionRule kRule>() {
-    if (options_.direction_rule != kRule) return;
-    if (options_.tunnel) return sort_frames_by_rule<kRule, true>(frame_count, link_type, get_frame);
-    sort_frames_by_rule<kRule, false>(frame_count, link_type, get_frame);
+    if (options_.direction_rule == kRule) sort_by_rule.template operator()<kRule, false>();
   };
   sort_if_selected.template operator()<DirectionRule::kInbound>();
   sort_if_selected.template operator()<DirectionRule::kOutbound>();
   sort_if_selected.template operator()<DirectionRule::kHost>();
   sort_if_selected.template operator()<DirectionRule::kMac>();
   sort_if_selected.template operator()<DirectionRule::kVlan>();
-  for (const Direction direction : kDirections) parse_queued_frames(direction);
-}
-
-[[gnu::noinline]] void FrameDispatcher::parse_queued_frames(Direction direction) {
-  Channel& channel = channels_[direction];
-  parse_frames(direction, {channel.queued_frames.data(), std::exchange(channel.queued_count, 0)},
-               channel.queued_link_type);
+  for (const Direction direction : kDirections) input_feed_.parse_queued_frames(direction);
 }
 
 void FrameDispatcher::dispatch_frames(std::span<const ByteSpan> frames,
                                       std::optional<LinkType> link_type) {
+  frame_count_ += frames.size();
   if (!link_type) return skip_frames(SkipReason::kUnsupportedLinkType, frames.size());
-  if (!options_.tunnel && options_.direction_rule == DirectionRule::kInbound) {
-    return parse_frames(wire::DIRECTION_IN, frames, *link_type);
+  const bool is_plain = !options_.tunnel && options_.split_rule == SplitRule::kNone;
+  if (is_plain && options_.direction_rule == DirectionRule::kInbound) {
+    return input_feed_.parse_frames(wire::DIRECTION_IN, frames, *link_type);
   }
-  if (!options_.tunnel && options_.direction_rule == DirectionRule::kOutbound) {
-    return parse_frames(wire::DIRECTION_OUT, frames, *link_type);
+  if (is_plain && options_.direction_rule == DirectionRule::kOutbound) {
+    return input_feed_.parse_frames(wire::DIRECTION_OUT, frames, *link_type);
   }
   sort_frames(frames.size(), *link_type, [frames](size_t index) {
     return FlaggedFrame{{frames[index].data(), frames[index].size()}};
@@ -217,59 +239,96 @@ void FrameDispatcher::dispatch_frames(std::span<const ByteSpan> frames,
 }
 
 void FrameDispatcher::dispatch_frames(std::span<const FlaggedFrame> frames, LinkType link_type) {
+  frame_count_ += frames.size();
   sort_frames(frames.size(), link_type,
               [frames](size_t index) -> const FlaggedFrame& { return frames[index]; });
 }
 
-[[gnu::noinline]] void FrameDispatcher::add_upstream_loss(const UpstreamLoss& loss) {
-  if (loss.lost_count == 0) {
-    outage_start_ = std::min(outage_start_, loss.start);
-    return;
+void FrameDispatcher::update_routes() {
+  const LinkSplitter* splitter = sink_.get_splitter();
+  if (splitter == nullptr || route_version_ == splitter->get_version()) return;
+  route_version_ = splitter->get_version();
+  std::map<PacketSink*, SplitLink> previous_links = std::exchange(links_, {});
+  routes_.clear();
+  for (const auto& [identifier, route] : splitter->get_routes()) {
+    links_.insert(previous_links.extract(route.sink));
+    SplitLink& link = links_.try_emplace(route.sink, route.sink).first->second;
+    routes_[identifier] = {&link, route.direction.value_or(wire::DIRECTION_IN)};
   }
-  if (upstream_drop_counter_.Value() == 0) {
+}
+
+[[gnu::noinline]] LinkFeed& FrameDispatcher::activate_link(SplitLink& link) {
+  if (!link.feed) link.feed = std::make_unique<LinkFeed>(options_, skips_, *link.sink);
+  if (!std::exchange(link.needs_flush, true)) unflushed_links_.push_back(&link);
+  return *link.feed;
+}
+
+LinkFeed* FrameDispatcher::find_loss_feed(uint32_t link_identifier) {
+  if (link_identifier == kAllLinks) return &input_feed_;
+  const auto route = routes_.find(link_identifier);
+  return route == routes_.end() ? nullptr : &activate_link(*route->second.link);
+}
+
+void FrameDispatcher::visit_feeds(const auto& visit) {
+  visit(input_feed_);
+  for (const SplitLink& link : links_ | std::views::values) {
+    if (link.feed) visit(*link.feed);
+  }
+}
+
+[[gnu::noinline]] void FrameDispatcher::add_upstream_loss(const UpstreamLoss& loss) {
+  if (loss.lost_count > 0 && upstream_drop_counter_.Value() == 0) {
     spdlog::warn("input {}: {} frames were lost before they reached the probe", input_name_,
                  loss.lost_count);
   }
   upstream_drop_counter_.Increment(double(loss.lost_count));
-  upstream_loss_start_ = std::min(upstream_loss_start_, loss.start);
-  for (Channel& channel : channels_) {
-    channel.frame_count += loss.lost_count + loss.received_count;
-    channel.lost_count += loss.lost_count;
-  }
+  losses_.add_upstream_loss(loss, last_flush_start_);
+  if (LinkFeed* feed = find_loss_feed(loss.link_identifier)) feed->add_upstream_loss(loss);
 }
 
 void FrameDispatcher::flush(TimePoint start, TimePoint end) {
   last_flush_start_ = start;
+  update_routes();
   if (options_.sequence_merger) {
     const auto losses =
         options_.sequence_merger->add_runs(merger_reader_index_, sequence_runs_, start, end);
     sequence_runs_.clear();
     for (const UpstreamLoss& loss : losses) add_upstream_loss(loss);
   }
-  if (undirected_count_ > 0)
-    undirected_counter_.Increment(double(std::exchange(undirected_count_, 0)));
-  const TimePoint loss_start = std::exchange(upstream_loss_start_, TimePoint::max());
-  const auto extend_start = [&](TimePoint time) {
-    return std::min(start, std::max(time, end - kBucketLifetime));
-  };
-  if (outage_start_ != TimePoint::max()) {
-    report_gap({wire::GAP_REASON_CAPTURE_DROPS,
-                extend_start(std::exchange(outage_start_, TimePoint::max())), end});
+  if (options_.split_rule != SplitRule::kNone) input_feed_.add_frame_counts(0, frame_count_);
+  input_feed_.flush(start, end);
+  for (SplitLink* link : unflushed_links_) {
+    link->needs_flush = false;
+    link->feed->flush(start, end);
   }
-  for (const Direction direction : kDirections) {
-    if (!options_.has_direction(direction)) continue;
-    deliver_batch(direction);
-    Channel& channel = channels_[direction];
-    const auto offloads = channel.offload_detector.finish_interval(last_flush_start_, end);
-    count_skipped_frames(SkipReason::kMerged, offloads.merged_count);
-    const uint64_t lost_count = std::exchange(channel.lost_count, 0) + offloads.merged_count;
-    const uint64_t frame_count = std::max(std::exchange(channel.frame_count, 0), lost_count);
-    if (lost_count == 0) continue;
-    sink_.report_gap(direction, {wire::GAP_REASON_CAPTURE_DROPS,
-                                 extend_start(std::min(loss_start, offloads.start)), end,
-                                 double(lost_count) / double(frame_count)});
+  unflushed_links_.clear();
+  report_lost_packets(end);
+  report_ignored_frames();
+}
+
+void FrameDispatcher::report_lost_packets(TimePoint now) {
+  const uint64_t frame_count = std::exchange(frame_count_, 0);
+  recent_frame_count_ += double(frame_count);
+  const LossTally::Losses losses = losses_.take_losses(now);
+  double common_count = double(losses.local_count);
+  for (const auto& [identifier, count] : losses.upstream_counts) {
+    const auto route = routes_.find(identifier);
+    if (identifier == kAllLinks) {
+      if (double(count) <= kMaxLossRatio * recent_frame_count_) common_count += double(count);
+    } else if (route != routes_.end()) {
+      LinkFeed& feed = *route->second.link->feed;
+      const double ratio = double(count) / feed.count_recent_packets();
+      if (ratio <= kMaxLossRatio) feed.report_lost_packets(ratio);
+    }
   }
-  record_loss_warnings();
+  if (common_count > 0 && recent_frame_count_ > 0) {
+    visit_feeds(
+        [&](LinkFeed& feed) { feed.report_lost_packets(common_count / recent_frame_count_); });
+  }
+  if (frame_count == 0 || now < halving_time_) return;
+  halving_time_ = now + kRecentCountHalfLife;
+  recent_frame_count_ /= 2;
+  visit_feeds([](LinkFeed& feed) { feed.halve_recent_counts(); });
 }
 
 void FrameDispatcher::report_gap(const CoverageGap& gap) {
@@ -278,92 +337,24 @@ void FrameDispatcher::report_gap(const CoverageGap& gap) {
   }
 }
 
-void FrameDispatcher::parse_frames(Direction direction, std::span<const ByteSpan> frames,
-                                   LinkType link_type) {
-  PacketBatch& batch = channels_[direction].batch;
-  while (!frames.empty()) {
-    const size_t count = std::min(frames.size(), batch.get_free_count());
-    if (batch.packet_count == 0) batch.has_source_macs = sink_.needs_source_macs(direction);
-    parse_packets(frames.first(count), link_type, batch);
-    if (options_.has_pseudowires && link_type == LinkType::kEthernet) {
-      count_possible_pseudowires(channels_[direction], frames.first(count));
-    }
-    if (options_.offloads != OffloadState::kOff) {
-      channels_[direction].offload_detector.inspect_frames(frames.first(count), link_type,
-                                                           get_max_upper_layer_length());
-    }
-    frames = frames.subspan(count);
-    if (batch.get_free_count() == 0) deliver_batch(direction);
-  }
-}
-
-// Such a frame is recorded as well, in case it is IP.
-void FrameDispatcher::count_possible_pseudowires(Channel& channel,
-                                                 std::span<const ByteSpan> frames) {
-  using frame_format::kEthernetHeaderSize;
-  const size_t count = std::ranges::count_if(frames, [](ByteSpan frame) {
-    if (frame.size() < kEthernetHeaderSize) return false;
-    const IpPayloadResult payload =
-        remove_link_headers(load_big_u16(&frame[12]), frame.subspan(kEthernetHeaderSize));
-    return payload && payload->follows_mpls;
-  });
-  channel.lost_count += count;
-  count_skipped_frames(SkipReason::kUnsupportedLinkType, count);
-}
-
-size_t FrameDispatcher::get_max_upper_layer_length() const {
-  return options_.mtu_bytes - frame_format::kIpv4HeaderSize;
-}
-
-void FrameDispatcher::deliver_batch(Direction direction) {
-  Channel& channel = channels_[direction];
-  PacketBatch& batch = channel.batch;
-  channel.frame_count += batch.packet_count + batch.get_lost_count();
-  if (batch.packet_count > 0) sink_.record_packets(direction, batch);
-  // An oversized packet is recorded as well, in case it did cross the link in one piece.
-  const size_t max_length = get_max_upper_layer_length();
-  if (batch.max_upper_layer_length > max_length) {
-    for (Channel& any_channel : channels_) any_channel.offload_detector.record_oversized_packet();
-    batch.skip_counts[static_cast<size_t>(SkipReason::kMerged)] += std::ranges::count_if(
-        batch.get_inputs(),
-        [&](const DigestInput& input) { return input.get_upper_layer_length() > max_length; });
-  }
-  channel.lost_count += batch.get_lost_count();
-  for (size_t index = 0; index < kSkipReasonCount; ++index) {
-    if (batch.skip_counts[index] == 0) continue;
-    count_skipped_frames(static_cast<SkipReason>(index), batch.skip_counts[index]);
-  }
-  batch.clear();
-}
-
 [[gnu::noinline]] void FrameDispatcher::skip_frames(SkipReason reason, size_t count) {
-  count_skipped_frames(reason, count);
-  if (!is_coverage_loss(reason)) return;
-  for (Channel& channel : channels_) {
-    channel.frame_count += count;
-    channel.lost_count += count;
-  }
+  skips_.count_frames(reason, count);
+  if (is_coverage_loss(reason)) input_feed_.add_frame_counts(count, 0);
 }
 
-void FrameDispatcher::count_skipped_frames(SkipReason reason, size_t count) {
-  if (count == 0) return;
-  prometheus::Counter*& counter = skip_counters_[static_cast<size_t>(reason)];
-  if (counter == nullptr) {
-    counter = &get_counter("probe_skipped_frames_total", "Frames that cannot be traced.",
-                           {{"reason", to_string(reason)}});
+void FrameDispatcher::report_ignored_frames() {
+  skips_.record_warnings();
+  if (undirected_count_ > 0) {
+    undirected_counter_.Increment(double(std::exchange(undirected_count_, 0)));
   }
-  counter->Increment(double(count));
-  if (is_coverage_loss(reason)) unreported_reasons_.set(static_cast<size_t>(reason));
-}
-
-void FrameDispatcher::record_loss_warnings() {
-  for (size_t index = 0; index < kSkipReasonCount; ++index) {
-    if (!unreported_reasons_[index]) continue;
-    const auto reason = static_cast<SkipReason>(index);
-    record_warning(input_name_ + to_string(reason),
-                   fmt::format("input {}: {}", input_name_, describe_loss(reason)));
+  if (unmapped_count_ > 0) {
+    unmapped_counter_.Increment(double(std::exchange(unmapped_count_, 0)));
+    record_warning(
+        input_name_ + "unmapped",
+        fmt::format("input {}: ignoring the frames of {} {}, which no link lists", input_name_,
+                    options_.split_rule == SplitRule::kVlan ? "VLAN" : "tunnel",
+                    unmapped_identifier_));
   }
-  unreported_reasons_.reset();
   if (const auto sender = std::exchange(unlisted_sender_, std::nullopt)) {
     record_warning(
         input_name_ + "tunnel_senders",

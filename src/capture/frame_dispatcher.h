@@ -1,52 +1,20 @@
-// The steps that all inputs share between a captured frame and the sink: decapsulation, direction,
-// parsing, batching, and reporting the packets that could not be digested as a gap.
+// The steps that all inputs share between a captured frame and the LinkFeed of its link:
+// decapsulation, the choice of link and direction, and the division of losses among the links.
 #pragma once
 
-#include <array>
-#include <bitset>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
-#include "capture/capture_input.h"
-#include "capture/offload_detector.h"
-#include "capture/sequence_merger.h"
-#include "capture/tunnel.h"
-#include "common/address.h"
-#include "common/mac_address.h"
-#include "common/metrics.h"
+#include "capture/link_feed.h"
+#include "capture/link_splitter.h"
+#include "capture/loss_tally.h"
 
 namespace bifrost {
-
-enum class DirectionRule {
-  kInbound,
-  kOutbound,
-  kHost,  // The probe runs on the router: frames that its host sends are outbound.
-  kMac,   // Outbound from one of `local_macs`, and inbound to one of them.
-  kVlan,  // By the outer VLAN tag.
-};
-
-// Whether the host that captured the frames merges packets or leaves their checksums partial. The
-// frames cannot prove either: a sender can forge a partial checksum, and one occurs by chance.
-enum class OffloadState { kUnknown, kOff, kOn };
-
-struct FrameOptions {
-  DirectionRule direction_rule = DirectionRule::kInbound;
-  std::vector<MacAddress> local_macs;
-  std::array<std::vector<uint16_t>, 2> vlan_ids;  // Indexed by Direction.
-  std::optional<TunnelOptions> tunnel;            // The direction rule sees the inner frame.
-  // A longer IP packet was merged by an offload from packets that have other digests.
-  size_t mtu_bytes = 1500;
-  // Shorter merged packets are recognized by their partial checksums.
-  OffloadState offloads = OffloadState::kUnknown;
-  bool has_pseudowires = false;        // An MPLS payload that resembles IP may be one.
-  std::vector<Prefix> tunnel_senders;  // If not empty, other outer sources are ignored.
-  // Shared by the dispatchers of a fanout group, and otherwise null.
-  std::shared_ptr<SequenceMerger> sequence_merger;
-
-  bool has_direction(Direction direction) const;
-};
 
 // What the kernel reports about a frame.
 struct FrameFlags {
@@ -64,6 +32,7 @@ class FrameDispatcher {
  public:
   // `input_name` is for log lines.
   FrameDispatcher(std::string input_name, FrameOptions options, PacketSink& sink);
+  FrameDispatcher(const FrameDispatcher&) = delete;
 
   // `link_type` is nullopt if it is unsupported. The frames are not used after the call.
   void dispatch_frames(std::span<const ByteSpan> frames, std::optional<LinkType> link_type);
@@ -71,6 +40,8 @@ class FrameDispatcher {
 
   // Extends the gap of the next flush().
   void add_upstream_loss(const UpstreamLoss& loss);
+  // Adds frames that this host lost to the rates. The caller reports their gap.
+  void add_local_loss(uint64_t frame_count) { losses_.add_local_loss(frame_count); }
 
   // Delivers the partial batches. The frames since the last call arrived within [start, end].
   void flush(TimePoint start, TimePoint end);
@@ -79,53 +50,69 @@ class FrameDispatcher {
   void report_gap(const CoverageGap& gap);
 
  private:
-  struct Channel {
-    PacketBatch batch;
-    uint64_t frame_count = 0;  // These two count from the last flush().
-    uint64_t lost_count = 0;
-    OffloadDetector offload_detector;
-    // The vector parser needs many frames at once. The queue is empty between public calls.
-    std::array<ByteSpan, PacketBatch::kCapacity> queued_frames;
-    size_t queued_count = 0;
-    LinkType queued_link_type = LinkType::kEthernet;
+  struct SplitLink {
+    PacketSink* sink = nullptr;
+    std::unique_ptr<LinkFeed> feed;  // Created for the first frame.
+    bool has_queued_frames = false;
+    bool needs_flush = false;
+  };
+  struct SplitRoute {
+    SplitLink* link = nullptr;
+    Direction direction = wire::DIRECTION_IN;  // For DirectionRule::kLink.
   };
 
   // `get_frame` maps an index below `frame_count` to a FlaggedFrame.
   void sort_frames(size_t frame_count, LinkType link_type, const auto& get_frame);
-  template <DirectionRule kRule, bool kHasTunnel>
+  template <DirectionRule kRule, bool kHasTunnel, bool kIsSplit>
   void sort_frames_by_rule(size_t frame_count, LinkType link_type, auto get_frame);
   bool is_from_unlisted_sender(ByteSpan outer_frame, LinkType link_type);
-  void queue_frame(DirectionRule rule, const Frame& frame, FrameFlags flags);
+  void split_frame(DirectionRule rule, Frame& frame, FrameFlags flags);
+  void queue_frame(DirectionRule rule, const Frame& frame, FrameFlags flags, LinkFeed& feed);
   void track_sequence(TunnelSequence sequence);
-  void parse_queued_frames(Direction direction);
   // Returns a Direction, or kDirections.size() if the rule does not select the frame.
   size_t find_direction(DirectionRule rule, const Frame& frame, FrameFlags flags) const;
-  void parse_frames(Direction direction, std::span<const ByteSpan> frames, LinkType link_type);
-  void count_possible_pseudowires(Channel& channel, std::span<const ByteSpan> frames);
-  size_t get_max_upper_layer_length() const;
-  void deliver_batch(Direction direction);
-  // For frames whose direction is not known.
-  void skip_frames(SkipReason reason, size_t count);
-  void count_skipped_frames(SkipReason reason, size_t count);
-  void record_loss_warnings();
 
-  std::string input_name_;
-  FrameOptions options_;
+  void update_routes();
+  LinkFeed& activate_link(SplitLink& link);
+  // Returns the feed that a loss of `link_identifier` concerns, or null if there is none.
+  LinkFeed* find_loss_feed(uint32_t link_identifier);
+  void visit_feeds(const auto& visit);
+  void report_lost_packets(TimePoint now);
+
+  // For frames whose link or direction is not known.
+  void skip_frames(SkipReason reason, size_t count);
+  void report_ignored_frames();
+
+  const std::string input_name_;
+  const FrameOptions options_;
   PacketSink& sink_;
-  std::array<Channel, 2> channels_;                                     // Indexed by Direction.
-  std::array<prometheus::Counter*, kSkipReasonCount> skip_counters_{};  // Created on first use.
-  std::bitset<kSkipReasonCount> unreported_reasons_;
-  std::optional<IpAddress> unlisted_sender_;  // The latest since the last flush().
+  SkipReporter skips_;
+  LinkFeed input_feed_;  // With a split rule, it has only the losses that concern every link.
   std::vector<uint64_t> local_macs_;
-  uint64_t undirected_count_ = 0;  // Since the last flush().
+
+  uint64_t route_version_ = 0;
+  std::map<PacketSink*, SplitLink> links_;
+  boost::unordered_flat_map<uint32_t, SplitRoute> routes_;
+  std::vector<SplitLink*> queued_links_;  // Empty between public calls.
+  std::vector<SplitLink*> unflushed_links_;
+
+  // These describe the time since the last flush().
+  uint64_t frame_count_ = 0;
+  uint64_t undirected_count_ = 0;
+  uint64_t unmapped_count_ = 0;
+  uint32_t unmapped_identifier_ = 0;  // These two are the latest ones.
+  std::optional<IpAddress> unlisted_sender_;
+  std::vector<SequenceRun> sequence_runs_;  // For the merger.
+
   prometheus::Counter& undirected_counter_;
+  prometheus::Counter& unmapped_counter_;
   prometheus::Counter& upstream_drop_counter_;
-  SequenceTracker sequences_;
+  LinkSequenceTrackers sequences_;
   size_t merger_reader_index_ = 0;
-  std::vector<SequenceRun> sequence_runs_;  // For the merger, since the last flush().
   TimePoint last_flush_start_;
-  TimePoint outage_start_ = TimePoint::max();  // Of an upstream loss of unknown size.
-  TimePoint upstream_loss_start_ = TimePoint::max();
+  LossTally losses_;
+  double recent_frame_count_ = 0;  // Halved together with the recent counts of the feeds.
+  TimePoint halving_time_;
 };
 
 }  // namespace bifrost

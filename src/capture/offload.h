@@ -4,6 +4,7 @@
 // and by chance with probability 2^-16, so it is not proof.
 #pragma once
 
+#include "packet/link_headers.h"
 #include "packet/packet_parser.h"
 
 namespace bifrost {
@@ -11,5 +12,32 @@ namespace bifrost {
 // True if the checksum is partial, and the packet is a TCP segment that can consist of several, or
 // is UDP, whose checksum is part of the digest input.
 bool may_differ_from_wire(const ParsedPacket& packet);
+
+// A test of a few instructions that holds for most frames, and implies !may_differ_from_wire().
+inline bool has_final_checksum(ByteSpan frame, LinkType link_type) {
+  using namespace frame_format;
+  const std::optional<TypedPayload> payload = remove_vlan_tags(frame, link_type);
+  if (!payload || payload->bytes.size() < kIpv4HeaderSize) return false;
+  const uint8_t* header = payload->bytes.data();
+  uint64_t sum = 0;
+  uint8_t protocol = 0;
+  size_t offset = 0;
+  if (payload->type == kEtherTypeIpv4 && header[0] == 0x45) {
+    protocol = header[9];
+    offset = kIpv4HeaderSize;
+    sum = uint64_t{load_big_u32(header + 12)} + load_big_u32(header + 16) +
+          load_big_u16(header + 2) + (UINT16_MAX - kIpv4HeaderSize);
+  } else if (payload->type == kEtherTypeIpv6 && payload->bytes.size() >= kIpv6HeaderSize &&
+             (header[6] == kProtocolTcp || header[6] == kProtocolUdp)) {
+    protocol = header[6];
+    sum = load_big_u16(header + 4);
+    for (offset = 8; offset < kIpv6HeaderSize; offset += 4) sum += load_big_u32(header + offset);
+  } else {
+    return false;
+  }
+  offset += protocol == kProtocolTcp ? 16 : 6;
+  return payload->bytes.size() >= offset + 2 &&
+         (sum + protocol + UINT16_MAX - load_big_u16(header + offset)) % UINT16_MAX != 0;
+}
 
 }  // namespace bifrost

@@ -8,7 +8,6 @@
 namespace bifrost {
 namespace {
 
-constexpr double kInspectedFramesPerSecond = 50'000;
 // Chance matches complete such a cluster less than once in 10^16 packets.
 constexpr size_t kClusterSize = 7;
 constexpr uint64_t kClusterFrameCount = 1024;
@@ -23,20 +22,26 @@ bool is_locally_sent(const ParsedPacket& packet) {
 
 }  // namespace
 
-void OffloadDetector::inspect_frames(std::span<const ByteSpan> frames, LinkType link_type,
-                                     size_t max_upper_layer_length) {
-  for (const ByteSpan frame : frames) {
-    if (!is_active_) {
-      if (frame_budget_ < 1) return;
-      --frame_budget_;
+std::vector<DigestInput> OffloadDetector::inspect_frames(std::span<const ByteSpan> frames,
+                                                         LinkType link_type,
+                                                         size_t max_upper_layer_length) {
+  std::vector<DigestInput> uncertain_inputs;
+  const uint64_t previous_count = inspected_count_;
+  for (size_t index = 0; index < frames.size(); ++index) {
+    if (has_final_checksum(frames[index], link_type)) [[likely]] {
+      continue;
     }
-    ++inspected_count_;
-    const auto packet = parse_packet(frame, link_type);
-    if (packet && packet->input.get_upper_layer_length() <= max_upper_layer_length &&
-        may_differ_from_wire(*packet)) {
-      add_partial_checksum(*packet);
+    const auto packet = parse_packet(frames[index], link_type);
+    if (!packet || packet->input.get_upper_layer_length() > max_upper_layer_length ||
+        !may_differ_from_wire(*packet)) {
+      continue;
     }
+    if (!is_active_) uncertain_inputs.push_back(packet->input);
+    inspected_count_ = previous_count + index + 1;
+    add_partial_checksum(*packet);
   }
+  inspected_count_ = previous_count + frames.size();
+  return uncertain_inputs;
 }
 
 void OffloadDetector::record_oversized_packet() {
@@ -44,9 +49,6 @@ void OffloadDetector::record_oversized_packet() {
 }
 
 OffloadDetector::Findings OffloadDetector::finish_interval(TimePoint start, TimePoint end) {
-  const Duration elapsed = end - std::exchange(interval_end_, end);
-  frame_budget_ =
-      std::min(kMaxFrameBudget, frame_budget_ + kInspectedFramesPerSecond * to_seconds(elapsed));
   for (Candidate& candidate : candidates_) candidate.start = std::min(candidate.start, start);
   active_until_ = std::max(active_until_, end + std::exchange(pending_activation_, {}));
   is_active_ = active_until_ > end;

@@ -80,6 +80,11 @@ bool has_valid_frame(const tpacket3_hdr& header, size_t remaining_bytes) {
          size_t{header.tp_mac} + header.tp_snaplen <= remaining_bytes;
 }
 
+bool is_ready(tpacket_block_desc& block) {
+  const std::atomic_ref status(block.hdr.bh1.block_status);
+  return (status.load(std::memory_order_acquire) & TP_STATUS_USER) != 0;
+}
+
 const sockaddr_ll& get_link_address(const tpacket3_hdr& header) {
   return *reinterpret_cast<const sockaddr_ll*>(reinterpret_cast<const uint8_t*>(&header) +
                                                TPACKET_ALIGN(sizeof(tpacket3_hdr)));
@@ -193,15 +198,15 @@ Result<uint16_t> PacketRing::join_fanout_group(std::optional<uint16_t> group_id)
   return uint16_t(value);
 }
 
-tpacket_block_desc& PacketRing::get_next_block() const {
-  return *reinterpret_cast<tpacket_block_desc*>(ring_ + next_block_index_ * kBlockSize);
+tpacket_block_desc& PacketRing::get_next_block(size_t offset) const {
+  const size_t index = (next_block_index_ + offset) % block_count_;
+  return *reinterpret_cast<tpacket_block_desc*>(ring_ + index * kBlockSize);
 }
 
 bool PacketRing::consume_block(FrameDispatcher& dispatcher) {
   tpacket_block_desc& block = get_next_block();
   tpacket_hdr_v1& header = block.hdr.bh1;
-  const std::atomic_ref status(header.block_status);
-  if ((status.load(std::memory_order_acquire) & TP_STATUS_USER) == 0) return false;
+  if (!is_ready(block)) return false;
   const uint8_t* block_end = reinterpret_cast<uint8_t*>(&block) + header.blk_len;
   uint8_t* position = reinterpret_cast<uint8_t*>(&block) + header.offset_to_first_pkt;
   const uint8_t* prefetched_end = position;
@@ -225,10 +230,33 @@ bool PacketRing::consume_block(FrameDispatcher& dispatcher) {
     dispatcher.dispatch_frames(group, link_type_);
     remaining_count -= group.size();
   }
-  header.num_pkts = 0;  // For is_empty(): the kernel resets it only when it reopens the block.
-  status.store(TP_STATUS_KERNEL, std::memory_order_release);
-  next_block_index_ = (next_block_index_ + 1) % block_count_;
+  consumed_count_ += header.num_pkts;
+  release_block();
   return true;
+}
+
+void PacketRing::release_block() {
+  tpacket_hdr_v1& header = get_next_block().hdr.bh1;
+  header.num_pkts = 0;  // For is_empty(): the kernel resets it only when it reopens the block.
+  std::atomic_ref(header.block_status).store(TP_STATUS_KERNEL, std::memory_order_release);
+  next_block_index_ = (next_block_index_ + 1) % block_count_;
+}
+
+size_t PacketRing::count_ready_blocks() const {
+  size_t count = 0;
+  while (count < block_count_ && is_ready(get_next_block(count))) ++count;
+  return count;
+}
+
+// The records stay valid, which would cost a cache miss each to undo. If the kernel later leaves an
+// incomplete record in one's place, its old frame is read again.
+uint64_t PacketRing::discard_blocks(size_t block_count) {
+  uint64_t frame_count = 0;
+  for (size_t index = 0; index < block_count; ++index) {
+    frame_count += get_next_block().hdr.bh1.num_pkts;
+    release_block();
+  }
+  return frame_count;
 }
 
 bool PacketRing::is_empty() const {

@@ -34,6 +34,12 @@ class PacketRing {
   // Dispatches the frames of the next block and releases it. Returns false if the kernel still
   // owns that block.
   bool consume_block(FrameDispatcher& dispatcher);
+  // Returns the number of frames that were dispatched since the last call.
+  uint64_t take_consumed_count() { return std::exchange(consumed_count_, 0); }
+  // Of the blocks that consume_block() would return now.
+  size_t count_ready_blocks() const;
+  // Releases `block_count` ready blocks without reading them, and returns their number of frames.
+  uint64_t discard_blocks(size_t block_count);
   // True if the next block holds no packet yet.
   bool is_empty() const;
 
@@ -47,7 +53,8 @@ class PacketRing {
 
   Result<> attach_snapshot_filter(bool has_tunnel);
   Result<> map_ring(size_t ring_bytes);
-  tpacket_block_desc& get_next_block() const;
+  tpacket_block_desc& get_next_block(size_t offset = 0) const;
+  void release_block();
 
   std::string interface_name_;
   int interface_index_ = 0;
@@ -56,6 +63,7 @@ class PacketRing {
   uint8_t* ring_ = nullptr;
   size_t block_count_ = 0;
   size_t next_block_index_ = 0;
+  uint64_t consumed_count_ = 0;
 };
 
 }  // namespace bifrost

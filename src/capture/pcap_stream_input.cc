@@ -3,29 +3,24 @@
 #include <linux/sock_diag.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
-#include <bit>
 #include <cerrno>
-#include <future>
-#include <mutex>
 #include <system_error>
 
 #include "capture/backlog_tracker.h"
 #include "capture/mirror_delay_tracker.h"
 #include "capture/pcap_decoder.h"
 #include "capture/sockets.h"
-#include "capture/stream_registry.h"
+#include "capture/stream_listener.h"
 #include "common/protocol_limits.h"
 #include "common/recent_warnings.h"
 
 namespace bifrost {
 namespace {
 
-constexpr size_t kMaxConnectionsPerReader = 64;
 constexpr size_t kReadSize = 128 << 10;
 constexpr size_t kMaxBytesPerDrain = 4 << 20;
 // A smaller backlog waits for the next periodic drain() and wakes no thread.
@@ -68,10 +63,11 @@ size_t get_queued_byte_count(const FileDescriptor& socket) {
   return byte_count;
 }
 
-void count_refused_stream() {
-  get_counter("probe_refused_streams_total",
-              "Connections over an input's limit or from an unlisted sender.")
-      .Increment();
+// The inputs of a thread share it. It is not initialized, so only the pages in use are resident.
+uint8_t* get_read_buffer() {
+  thread_local const auto buffer =
+      std::make_unique_for_overwrite<uint8_t[]>(PcapDecoder::kMaxRecordSize + kReadSize);
+  return buffer.get();
 }
 
 bool is_http_request(ByteSpan bytes) {
@@ -79,172 +75,11 @@ bool is_http_request(ByteSpan bytes) {
   return text.starts_with("GET ") || text.starts_with("HEAD ") || text.starts_with("OPTIONS ");
 }
 
-size_t read_stream_count(const std::filesystem::path& path) {
-  return parse_unsigned(read_file(path).value_or(""), UINT16_MAX).value_or(1);
-}
-
-struct AcceptedSocket {
-  FileDescriptor descriptor;
-  Endpoint sender;
-};
-
-// The state that the readers of one listening socket share. Thread-safe.
-class Listener {
- public:
-  Listener(FileDescriptor socket, const PcapStreamOptions& options, size_t reader_count)
-      : socket_(std::move(socket)),
-        senders_(options.senders),
-        name_(to_string(get_local_endpoint(socket_))),
-        count_path_(options.stream_count_path),
-        readers_(reader_count),
-        expected_count_(read_stream_count(count_path_)),
-        stored_count_(expected_count_),
-        feeds_(expected_count_) {}
-
-  // An operator restarts the probe to confirm that some of the streams were removed.
-  ~Listener() {
-    if (pending_write_.valid()) stored_count_ = pending_write_.get();
-    if (feeds_.get_missing_count() > 0 && feeds_.get_stream_count() > 0) {
-      expected_count_ = feeds_.get_stream_count();
-    }
-    if (needs_count_write()) store_feed_count(expected_count_);
-  }
-
-  const FileDescriptor& get_socket() const { return socket_; }
-  const std::string& get_name() const { return name_; }
-
-  struct NewConnections {
-    std::vector<AcceptedSocket> sockets;
-    bool has_backlog = false;  // Further connections, which may hold packets, are not accepted yet.
-  };
-
-  // Assigns each waiting connection to the least loaded reader, and returns this reader's new ones.
-  NewConnections take_connections(size_t reader_index) {
-    const std::lock_guard lock(mutex_);
-    bool has_backlog = has_waiting_connection();
-    for (size_t i = 0; has_backlog && i < kMaxConnectionsPerReader && accept_connection(); ++i) {
-      has_backlog = has_waiting_connection();
-    }
-    return {std::exchange(readers_[reader_index].new_sockets, {}), has_backlog};
-  }
-
-  StreamRegistry::Handle add_feed(TimePoint now) {
-    const std::lock_guard lock(mutex_);
-    return feeds_.add_stream(now);
-  }
-
-  void remove_feed(StreamRegistry::Handle feed, bool is_broken, TimePoint last_data_time,
-                   TimePoint now) {
-    const std::lock_guard lock(mutex_);
-    feeds_.remove_stream(feed, is_broken, last_data_time, now);
-  }
-
-  void remove_connection(size_t reader_index) {
-    const std::lock_guard lock(mutex_);
-    --readers_[reader_index].connection_count;
-  }
-
-  // The count is written on another thread, because capture never waits for the disk.
-  void update_feed_count(TimePoint now) {
-    constexpr Duration kMinWriteInterval = 1s;
-    const std::lock_guard lock(mutex_);
-    expected_count_ = feeds_.count_expected_streams(now);
-    if (pending_write_.valid()) {
-      if (pending_write_.wait_for(0s) != std::future_status::ready) return;
-      stored_count_ = pending_write_.get();
-    }
-    if (!needs_count_write() || now < next_write_time_) return;
-    next_write_time_ = now + kMinWriteInterval;
-    pending_write_ =
-        std::async(std::launch::async, &Listener::store_feed_count, this, expected_count_);
-  }
-
-  // TimePoint::max() while a feed is missing.
-  TimePoint get_connected_since() const {
-    const std::lock_guard lock(mutex_);
-    return feeds_.get_complete_since();
-  }
-
-  void warn_about_missing_feeds() const {
-    const std::lock_guard lock(mutex_);
-    if (feeds_.get_missing_count() == 0 || feeds_.get_stream_count() == 0) return;
-    record_warning(name_ + "missing",
-                   fmt::format("input {}: {} of {} streams have ended; reconnect them, or restart "
-                               "the probe if they were removed on purpose",
-                               name_, feeds_.get_missing_count(),
-                               feeds_.get_missing_count() + feeds_.get_stream_count()));
-  }
-
- private:
-  struct Reader {
-    size_t connection_count = 0;
-    std::vector<AcceptedSocket> new_sockets;
-  };
-
-  bool needs_count_write() const {
-    return !count_path_.empty() && stored_count_ != expected_count_;
-  }
-
-  // Returns `count`, or nullopt if the write failed.
-  std::optional<size_t> store_feed_count(size_t count) const {
-    const Result<> result = write_file_atomically(count_path_, std::to_string(count));
-    if (result) return count;
-    record_warning(name_ + "count", fmt::format("input {}: {}", name_, result.error().message));
-    return std::nullopt;
-  }
-
-  bool is_allowed_sender(const Endpoint& sender) const {
-    const Result<IpAddress> address = parse_peer_address(sender.host);
-    return senders_.empty() || std::ranges::any_of(senders_, [&](const Prefix& prefix) {
-             return address && prefix.contains(*address);
-           });
-  }
-
-  // Every drain() asks this, and accept4() allocates a socket even if no connection is waiting.
-  bool has_waiting_connection() const {
-    pollfd listener{socket_.get(), POLLIN};
-    return poll(&listener, 1, 0) != 0;
-  }
-
-  bool accept_connection() {
-    Reader& reader = *std::ranges::min_element(readers_, {}, &Reader::connection_count);
-    if (reader.new_sockets.size() == kMaxConnectionsPerReader) return false;
-    sockaddr_storage address{};
-    socklen_t size = sizeof(address);
-    FileDescriptor descriptor(accept4(socket_.get(), reinterpret_cast<sockaddr*>(&address), &size,
-                                      SOCK_NONBLOCK | SOCK_CLOEXEC));
-    if (!descriptor) return false;
-    if (!is_allowed_sender(to_endpoint(address))) {
-      // Any host can cause this, so the log gets only the 1st, 2nd, 4th and so on.
-      if (std::has_single_bit(++unlisted_connection_count_)) {
-        spdlog::warn("input {}: refused {}, which is not in senders", name_, to_endpoint(address));
-      }
-      count_refused_stream();
-      return true;
-    }
-    ++reader.connection_count;
-    reader.new_sockets.push_back({std::move(descriptor), to_endpoint(address)});
-    return true;
-  }
-
-  const FileDescriptor socket_;
-  const std::vector<Prefix> senders_;
-  const std::string name_;
-  const std::filesystem::path count_path_;
-  mutable std::mutex mutex_;
-  std::vector<Reader> readers_;
-  uint64_t unlisted_connection_count_ = 0;
-  size_t expected_count_;
-  std::optional<size_t> stored_count_;
-  std::future<std::optional<size_t>> pending_write_;
-  TimePoint next_write_time_ = TimePoint::min();
-  StreamRegistry feeds_;  // Connections that have sent a valid file header.
-};
-
 class PcapStreamInput final : public CaptureInput {
  public:
-  PcapStreamInput(std::shared_ptr<Listener> listener, size_t reader_index, FileDescriptor poll_set,
-                  const PcapStreamOptions& options, const Clock& clock, PacketSink& sink)
+  PcapStreamInput(std::shared_ptr<StreamListener> listener, size_t reader_index,
+                  FileDescriptor poll_set, const PcapStreamOptions& options, const Clock& clock,
+                  PacketSink& sink)
       : listener_(std::move(listener)),
         reader_index_(reader_index),
         poll_set_(std::move(poll_set)),
@@ -370,9 +205,10 @@ class PcapStreamInput final : public CaptureInput {
   }
 
   Result<ReadStatus> read_connection(Connection& connection, SocketReads& reads) {
+    uint8_t* const buffer = get_read_buffer();
     std::vector<uint8_t>& partial_record = connection.partial_record;
-    const ssize_t size = recv(connection.socket.descriptor.get(),
-                              buffer_.get() + partial_record.size(), kReadSize, 0);
+    const ssize_t size =
+        recv(connection.socket.descriptor.get(), buffer + partial_record.size(), kReadSize, 0);
     if (size < 0 && errno == EAGAIN) return ReadStatus::kEmpty;
     if (size < 0) {
       return make_error(errno == ECONNRESET ? ErrorCode::kIo : ErrorCode::kTimeout, "{}",
@@ -382,8 +218,8 @@ class PcapStreamInput final : public CaptureInput {
     reads.byte_count += size;
     connection.last_data_time = clock_.now();
     reads.was_full |= was_buffer_full(connection, size);
-    std::ranges::copy(partial_record, buffer_.get());
-    ByteSpan input(buffer_.get(), partial_record.size() + size);
+    std::ranges::copy(partial_record, buffer);
+    ByteSpan input(buffer, partial_record.size() + size);
     if (!connection.is_feed) connection.may_carry_packets = !is_http_request(input);
     BIFROST_TRY(decode_records(connection, input));
     partial_record.assign(input.begin(), input.end());
@@ -473,7 +309,7 @@ class PcapStreamInput final : public CaptureInput {
     if (!result) spdlog::warn("input {}: {}", listener_->get_name(), result.error().message);
   }
 
-  const std::shared_ptr<Listener> listener_;
+  const std::shared_ptr<StreamListener> listener_;
   const size_t reader_index_;
   const FileDescriptor poll_set_;
   const size_t sender_buffer_bytes_;
@@ -485,9 +321,6 @@ class PcapStreamInput final : public CaptureInput {
   std::vector<Connection> connections_;  // In order of arrival.
   bool is_refusing_ = false;
   TimePoint late_start_ = TimePoint::max();  // When the late frames of this drain() were due.
-  // Not initialized, so that only the pages in use are resident.
-  const std::unique_ptr<uint8_t[]> buffer_ =
-      std::make_unique_for_overwrite<uint8_t[]>(PcapDecoder::kMaxRecordSize + kReadSize);
   std::array<ByteSpan, PacketBatch::kCapacity> frames_;
 };
 
@@ -498,7 +331,7 @@ Result<std::vector<std::unique_ptr<CaptureInput>>> create_pcap_stream_inputs(
     std::span<PacketSink* const> sinks) {
   BIFROST_TRY(enable_keepalive(listening_socket));  // Accepted sockets inherit it.
   const auto listener =
-      std::make_shared<Listener>(std::move(listening_socket), options, sinks.size());
+      std::make_shared<StreamListener>(std::move(listening_socket), options, sinks.size());
   std::vector<std::unique_ptr<CaptureInput>> inputs;
   for (PacketSink* sink : sinks) {
     BIFROST_ASSIGN(FileDescriptor poll_set, create_poll_set());

@@ -49,8 +49,8 @@ std::vector<UpstreamLoss> SequenceMerger::release_runs(TimePoint complete_time) 
   for (const PendingRun& run : released) {
     received_count += run.count;
     for (uint32_t index = 0; index < run.count; ++index) {
-      const auto loss =
-          tracker_.add_packet({run.first.session_key, run.first.number + index}, run.start);
+      const auto loss = tracker_.add_packet(
+          {run.first.session_key, run.first.number + index, run.first.link_identifier}, run.start);
       if (loss) losses.push_back(*loss);
     }
   }

@@ -37,7 +37,7 @@ class SequenceMerger {
   std::mutex mutex_;
   std::vector<TimePoint> complete_times_;  // By reader.
   std::vector<PendingRun> pending_runs_;
-  SequenceTracker tracker_;
+  LinkSequenceTrackers tracker_;
 };
 
 }  // namespace bifrost

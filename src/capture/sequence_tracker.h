@@ -8,6 +8,7 @@
 #pragma once
 
 #include <boost/circular_buffer.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
 #include <vector>
 
@@ -18,9 +19,10 @@ namespace bifrost {
 
 // Frames that did not reach the input.
 struct UpstreamLoss {
-  uint64_t lost_count = 0;      // 0 if unknown.
-  uint64_t received_count = 0;  // Frames of the same interval that did.
-  TimePoint start;              // TimePoint::min() for a session's first packet.
+  uint64_t lost_count = 0;               // 0 if unknown.
+  uint64_t received_count = 0;           // Frames of the same interval that did.
+  TimePoint start;                       // TimePoint::min() for a session's first packet.
+  uint32_t link_identifier = kAllLinks;  // As in TunnelSequence.
 };
 
 class SequenceTracker {
@@ -58,6 +60,23 @@ class SequenceTracker {
   std::vector<Counter> counters_;
   boost::circular_buffer<SkippedRange> skipped_ranges_{64};
   size_t last_index_ = 0;  // The counter that a packet most likely continues.
+};
+
+// Has one tracker per link, because a tracker's search is linear and its table is small.
+class LinkSequenceTrackers {
+ public:
+  std::optional<UpstreamLoss> add_packet(TunnelSequence sequence, TimePoint time) {
+    SequenceTracker& tracker = sequence.link_identifier == kAllLinks
+                                   ? common_tracker_
+                                   : trackers_[sequence.link_identifier];
+    std::optional<UpstreamLoss> loss = tracker.add_packet(sequence, time);
+    if (loss) loss->link_identifier = sequence.link_identifier;
+    return loss;
+  }
+
+ private:
+  SequenceTracker common_tracker_;
+  boost::unordered_flat_map<uint32_t, SequenceTracker> trackers_;
 };
 
 }  // namespace bifrost

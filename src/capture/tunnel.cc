@@ -176,6 +176,7 @@ std::optional<SkipReason> decapsulate_frame(Frame& frame, const TunnelOptions& o
     return error;
   }
   if (options.id && id != *options.id) return kNotTunneled;
+  frame.tunnel_id = id == kNoTunnelId ? 0 : id;
   if (frame.has_sequence) frame.sequence.session_key = mix_word(packet.address_hash, id) >> 32;
   return std::nullopt;
 }

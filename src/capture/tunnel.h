@@ -20,9 +20,12 @@ struct TunnelOptions {
   uint16_t vxlan_port = 4789;
 };
 
+inline constexpr uint32_t kAllLinks = UINT32_MAX;
+
 struct TunnelSequence {
   uint32_t session_key = 0;  // A hash of the tunnel's addresses and identifier.
   uint32_t number = 0;
+  uint32_t link_identifier = kAllLinks;  // The tunnel identifier, if that selects the link.
 };
 
 struct Frame {
@@ -32,6 +35,7 @@ struct Frame {
   // Not an std::optional, which the compiler would keep in memory.
   bool has_sequence = false;
   TunnelSequence sequence;
+  uint32_t tunnel_id = 0;  // 0 for a tunnel without an identifier.
 };
 
 // Replaces `frame` with the mirrored frame inside it. Otherwise returns kNotIp for a frame that

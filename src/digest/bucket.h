@@ -15,6 +15,7 @@
 #include "digest/fingerprint_filter.h"
 #include "digest/keyed_hash.h"
 #include "digest/staging_area.h"
+#include "digest/uncertain_flows.h"
 
 namespace bifrost {
 
@@ -38,6 +39,7 @@ struct Bucket {
   std::shared_ptr<const DestinationSummary> protected_destinations;  // Like `networks`.
   std::shared_ptr<const FingerprintFilter> filter;
   std::optional<FilterLocation> location;
+  UncertainFlows uncertain_flows;
 
   bool is_staged() const { return !areas.empty(); }
   bool is_in_memory() const { return is_staged() || filter != nullptr; }

@@ -122,4 +122,18 @@ BucketResult BucketSearch::match_candidates(const Bucket& bucket,
   return {bucket.info, trial_count, {candidates.data(), candidates.data() + match_count}};
 }
 
+std::vector<uint32_t> BucketSearch::select_uncertain(const Bucket& bucket,
+                                                     std::span<const uint32_t> candidates) {
+  if (!bucket.uncertain_flows) return {};
+  if (flow_hashes_.empty()) {
+    if (inputs_.empty()) inputs_ = samples_.get_inputs();
+    std::ranges::transform(inputs_, std::back_inserter(flow_hashes_), hash_uncertain_flow);
+  }
+  std::vector<uint32_t> indexes;
+  std::ranges::copy_if(candidates, std::back_inserter(indexes), [&](uint32_t index) {
+    return std::ranges::binary_search(*bucket.uncertain_flows, flow_hashes_[index]);
+  });
+  return indexes;
+}
+
 }  // namespace bifrost

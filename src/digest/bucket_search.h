@@ -22,6 +22,10 @@ class BucketSearch {
   // Requires bucket.is_in_memory().
   BucketResult match_candidates(const Bucket& bucket, std::vector<uint32_t> candidates);
 
+  // Returns those of `candidates` whose flows are uncertain in `bucket`.
+  std::vector<uint32_t> select_uncertain(const Bucket& bucket,
+                                         std::span<const uint32_t> candidates);
+
  private:
   void compute_slots();
   std::vector<uint32_t> select_by_time(const BucketInfo& bucket) const;
@@ -35,6 +39,7 @@ class BucketSearch {
   std::vector<DigestInput> inputs_;  // Decoded on first use, for all buckets.
   std::vector<DestinationSlot> distinct_slots_;
   std::vector<DestinationSlot> sample_slots_;  // Empty if the samples share one destination.
+  std::vector<uint32_t> flow_hashes_;          // Of the samples. Computed on first use.
 };
 
 }  // namespace bifrost

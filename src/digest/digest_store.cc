@@ -13,7 +13,6 @@
 #include "digest/disk_search.h"
 #include "digest/open_bucket.h"
 #include "digest/protected_space.h"
-#include "digest/recovery.h"
 #include "digest/segment_format.h"
 #include "digest/sync_queue.h"
 
@@ -25,10 +24,6 @@ constexpr std::array kDirections = {wire::DIRECTION_IN, wire::DIRECTION_OUT};
 constexpr size_t kMaxPreloadSize = 512 << 20;
 // For this many sync intervals, a bucket that is not yet durable may exceed the memory limit.
 constexpr int kEvictionGraceIntervalCount = 3;
-
-uint64_t get_boot_hash(const DigestStoreOptions& options) {
-  return compute_checksum(to_byte_span(options.boot_id));
-}
 
 size_t get_closed_bucket_bytes(const Bucket& bucket) {
   return sizeof(Bucket) + bucket.get_filter_size_bytes() +
@@ -71,21 +66,22 @@ BucketDestinations list_protected_destinations(const Bucket& bucket) {
 
 class DigestStoreImpl final : public DigestStore {
  public:
-  DigestStoreImpl(EventLoop& loop, const std::shared_ptr<FileSystem>& file_system,
-                  const DigestStoreOptions& options, RecoveredState recovered,
-                  TimePoint recovery_start)
+  DigestStoreImpl(EventLoop& loop, std::shared_ptr<SegmentStore> segments, const std::string& link,
+                  const DigestStoreOptions& options, TimePoint recovery_start,
+                  RecoveredState recovered)
       : loop_(loop),
         options_(options),
-        sync_queue_(loop, SegmentLog(file_system, std::move(recovered.segments)),
-                    {get_boot_hash(options), options.sync_interval, recovered.sealed_through,
+        segments_(std::move(segments)),
+        sync_queue_(loop, *segments_,
+                    {link, options.sync_interval, recovered.sealed_through,
                      recovered.acknowledgment_hold_end},
                     [this] { enforce_memory_limit(); }),
-        disk_search_(loop, file_system),
+        disk_search_(loop, segments_->get_file_system()),
         sealer_(loop, options.max_inline_seal_packet_count) {
     for (const Direction direction : kDirections) {
       restore_direction(direction, std::move(recovered.directions[direction]));
     }
-    preload_filters(*file_system);
+    preload_filters(*segments_->get_file_system());
     closed_bytes_bound_ = get_memory_usage_bytes();
     const TimePoint now = loop.now();
     for (DirectionState& state : directions_) {
@@ -119,6 +115,7 @@ class DigestStoreImpl final : public DigestStore {
     if (!staged.areas.empty()) {
       bucket.info.end = end;
       bucket.areas = std::move(staged.areas);
+      bucket.uncertain_flows = std::move(staged.uncertain_flows);
       interval.bucket = std::make_shared<Bucket>(std::move(bucket));
       state.closed_buckets.push_back(interval.bucket);
       seal_bucket(state, interval.bucket, staged.packet_count);
@@ -156,6 +153,9 @@ class DigestStoreImpl final : public DigestStore {
     visit_buckets(direction, [&](const Bucket& bucket) {
       std::vector<uint32_t> candidates = search.select_candidates(bucket);
       if (candidates.empty()) return;
+      if (auto indexes = search.select_uncertain(bucket, candidates); !indexes.empty()) {
+        result.uncertain_buckets.push_back({bucket.info, 0, std::move(indexes)});
+      }
       if (bucket.is_in_memory()) {
         result.buckets.push_back(search.match_candidates(bucket, std::move(candidates)));
       } else {
@@ -248,8 +248,8 @@ class DigestStoreImpl final : public DigestStore {
   size_t get_memory_limit() const {
     constexpr double kMinSealedBytes = 32 << 20;
     constexpr double kSealedBytesPerPps = 184;  // 76 buckets at 19.2 bits per packet.
-    const double sealed_bytes =
-        std::max(kMinSealedBytes, options_.link_rate.pps * kSealedBytesPerPps);
+    const double sealed_bytes = std::max(
+        kMinSealedBytes, std::max(options_.link_rate, options_.max_rate).pps * kSealedBytesPerPps);
     return options_.memory_limit_bytes.value_or(static_cast<size_t>(sealed_bytes) +
                                                 get_open_bucket_bytes());
   }
@@ -299,7 +299,8 @@ class DigestStoreImpl final : public DigestStore {
     return {.info = {state.open_bucket_id, state.open_bucket_start, loop_.now()},
             .hash = state.open_bucket->get_hash(),
             .areas = state.open_bucket->get_areas(),
-            .protected_space = state.open_bucket->get_protected_space()};
+            .protected_space = state.open_bucket->get_protected_space(),
+            .uncertain_flows = state.open_bucket->get_uncertain_flows()};
   }
 
   // Visits the buckets that have packets, oldest first.
@@ -401,6 +402,7 @@ class DigestStoreImpl final : public DigestStore {
 
   EventLoop& loop_;
   const DigestStoreOptions options_;
+  const std::shared_ptr<SegmentStore> segments_;
   // An upper bound on the memory of the sealed buckets, which saves most scans of them.
   size_t closed_bytes_bound_ = 0;
   CallbackGuard guard_;
@@ -416,11 +418,19 @@ class DigestStoreImpl final : public DigestStore {
 Result<std::unique_ptr<DigestStore>> DigestStore::open(
     EventLoop& loop, const std::shared_ptr<FileSystem>& file_system,
     const DigestStoreOptions& options) {
+  BIFROST_ASSIGN(auto segments, SegmentStore::open(loop, file_system, options.boot_id,
+                                                   options.hash_implementation));
+  return open(loop, std::move(segments), "", options);
+}
+
+std::unique_ptr<DigestStore> DigestStore::open(EventLoop& loop,
+                                               std::shared_ptr<SegmentStore> segments,
+                                               const std::string& link,
+                                               const DigestStoreOptions& options) {
   const TimePoint recovery_start = loop.now();
-  BIFROST_ASSIGN(RecoveredState recovered, recover_state(*file_system, loop, get_boot_hash(options),
-                                                         options.hash_implementation));
-  return std::make_unique<DigestStoreImpl>(loop, file_system, options, std::move(recovered),
-                                           recovery_start);
+  RecoveredState recovered = segments->take_recovered_state(link);
+  return std::make_unique<DigestStoreImpl>(loop, std::move(segments), link, options, recovery_start,
+                                           std::move(recovered));
 }
 
 }  // namespace bifrost

@@ -1,8 +1,8 @@
 // Remembers, for kBucketLifetime, which packets crossed a link in each direction.
 //
 // Packets are staged in an open bucket. rotate_bucket() seals it into a filter sized for its actual
-// packet count and queues it for the segment log. Both directions share that log, so that one
-// fdatasync acknowledges both.
+// packet count and queues it for the segment log. All directions and links share that log, so that
+// one fdatasync acknowledges them.
 //
 // Threading: every method runs on the loop's thread and none waits for the disk, except open().
 // Only DigestWriter::append() may run on other threads. The store has no timer. Disk I/O goes
@@ -35,7 +35,10 @@ struct DigestStoreOptions {
   // For both directions. Above it, older buckets are served from disk. The default holds the whole
   // bucket lifetime of `link_rate` packets per second.
   std::optional<size_t> memory_limit_bytes;
-  // From read_boot_id().
+  // If it exceeds `link_rate`, the default memory limit holds this rate instead.
+  PacketRate max_rate;
+
+  // From read_boot_id(). Not needed with a SegmentStore.
   std::string boot_id;
   // Shortest time between syncs. It is 3 times as long while every bucket is empty.
   Duration sync_interval = 1s;
@@ -45,12 +48,15 @@ struct DigestStoreOptions {
 };
 
 class ProtectedSpace;
+class SegmentStore;
 
 struct DigestLookupResult {
   std::vector<BucketResult> buckets;  // Those with at least one trial, oldest first.
   // Buckets that may hold a sample but were not searched. Until they are, each is a gap for the
   // samples whose window overlaps it.
   std::vector<BucketInfo> unread_buckets;
+  // The `matched_indexes` of these are the samples whose flows are uncertain in that bucket.
+  std::vector<BucketResult> uncertain_buckets;
 };
 
 struct BucketDestinations {
@@ -67,6 +73,11 @@ class DigestStore {
   static Result<std::unique_ptr<DigestStore>> open(EventLoop& loop,
                                                    const std::shared_ptr<FileSystem>& file_system,
                                                    const DigestStoreOptions& options);
+  // The same for one of the links that share `segments`. `link` is as in a SegmentRecord.
+  static std::unique_ptr<DigestStore> open(EventLoop& loop, std::shared_ptr<SegmentStore> segments,
+                                           const std::string& link,
+                                           const DigestStoreOptions& options);
+
   // Like a crash, drops what is not yet acknowledged. No callback runs afterward.
   virtual ~DigestStore() = default;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <bit>
+#include <set>
 
 namespace bifrost {
 namespace {
@@ -21,6 +22,11 @@ size_t choose_partition_count(PacketRate link_rate) {
       2 * link_rate.pps / kTargetPartitionSize, kMinPartitionCount, kMaxPartitionCount)));
 }
 
+UncertainFlows copy_flows(const std::set<uint32_t>& flows) {
+  if (flows.empty()) return nullptr;
+  return std::make_shared<const std::vector<uint32_t>>(flows.begin(), flows.end());
+}
+
 }  // namespace
 
 // The state that the writers of one bucket share.
@@ -32,6 +38,7 @@ struct OpenBucket::Generation {
   const KeyedHash hash;
   const std::shared_ptr<const ProtectedSpace> protected_space;
   StagingAreas areas;
+  std::set<uint32_t> uncertain_flows;
   alignas(64) std::atomic<size_t> packet_count = 0;
   std::atomic<size_t> dropped_count = 0;
 };
@@ -43,6 +50,28 @@ class alignas(64) OpenBucket::Writer final : public DigestWriter {
   void append(std::span<const DigestInput> inputs) override {
     if (inputs.empty()) return;
     const std::scoped_lock lock(mutex_);
+    append_locked(inputs);
+  }
+
+  void append_uncertain(const DigestInput& input) override {
+    const std::scoped_lock lock(mutex_);
+    append_locked({&input, 1});
+    const std::scoped_lock area_lock(owner_.area_mutex_);
+    if (generation_->uncertain_flows.size() < kMaxUncertainFlowCount) {
+      generation_->uncertain_flows.insert(hash_uncertain_flow(input));
+    } else {
+      ++generation_->dropped_count;
+    }
+  }
+
+  void set_generation(Generation& generation) {
+    const std::scoped_lock lock(mutex_);
+    generation_ = &generation;
+    area_ = nullptr;
+  }
+
+ private:
+  void append_locked(std::span<const DigestInput> inputs) {
     const size_t previous_count =
         generation_->packet_count.fetch_add(inputs.size(), std::memory_order_relaxed);
     const size_t packet_count = previous_count + inputs.size();
@@ -56,13 +85,6 @@ class alignas(64) OpenBucket::Writer final : public DigestWriter {
     area_->append(generation_->hash, inputs);
   }
 
-  void set_generation(Generation& generation) {
-    const std::scoped_lock lock(mutex_);
-    generation_ = &generation;
-    area_ = nullptr;
-  }
-
- private:
   OpenBucket& owner_;
   std::mutex mutex_;  // Contended only by set_generation().
   Generation* generation_;
@@ -108,12 +130,18 @@ StagingAreas OpenBucket::get_areas() const {
   return generation_->areas;
 }
 
+UncertainFlows OpenBucket::get_uncertain_flows() const {
+  const std::scoped_lock lock(area_mutex_);
+  return copy_flows(generation_->uncertain_flows);
+}
+
 StagedPackets OpenBucket::take_packets(const KeyedHash& next_hash,
                                        std::shared_ptr<const ProtectedSpace> next_space) {
   const auto closed =
       std::exchange(generation_, std::make_unique<Generation>(next_hash, std::move(next_space)));
   for (const auto& writer : writers_) writer->set_generation(*generation_);
-  return {std::move(closed->areas), closed->packet_count, closed->dropped_count};
+  return {std::move(closed->areas), closed->packet_count, closed->dropped_count,
+          copy_flows(closed->uncertain_flows)};
 }
 
 void OpenBucket::recycle_areas(StagingAreas areas) {

@@ -12,6 +12,7 @@
 #include "digest/digest_writer.h"
 #include "digest/keyed_hash.h"
 #include "digest/staging_area.h"
+#include "digest/uncertain_flows.h"
 
 namespace bifrost {
 
@@ -19,6 +20,7 @@ struct StagedPackets {
   StagingAreas areas;
   size_t packet_count = 0;  // Includes the dropped packets.
   size_t dropped_count = 0;
+  UncertainFlows uncertain_flows;
 };
 
 // Every method runs on one thread; the writers may run on others.
@@ -36,6 +38,7 @@ class OpenBucket {
   double get_dropped_fraction() const;
   // The areas that hold packets. Writers may still append to them.
   StagingAreas get_areas() const;
+  UncertainFlows get_uncertain_flows() const;
 
   // Moves the writers to an empty bucket that uses `next_hash`, and returns what they had staged.
   StagedPackets take_packets(const KeyedHash& next_hash,
@@ -59,7 +62,7 @@ class OpenBucket {
   std::vector<std::unique_ptr<Writer>> writers_;
   std::unique_ptr<Generation> generation_;
 
-  mutable std::mutex area_mutex_;  // Guards the members below and Generation::areas.
+  mutable std::mutex area_mutex_;  // Guards the members below and the Generation's containers.
   StagingAreas spare_areas_;
   size_t area_count_ = 0;
 };

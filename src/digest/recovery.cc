@@ -100,7 +100,12 @@ Bucket restore_bucket(const StoredRecord& record, const ClockTranslator& transla
               key, record.is_format_1 ? HashImplementation::kSegmentFormat1 : hash_implementation),
           .destinations = std::make_shared<const DestinationSummary>(
               decode_index_set(stored.destination_slots(), kDestinationSlotCount).value()),
-          .location = record.location};
+          .location = record.location,
+          .uncertain_flows =
+              stored.uncertain_flows().empty()
+                  ? nullptr
+                  : std::make_shared<const std::vector<uint32_t>>(stored.uncertain_flows().begin(),
+                                                                  stored.uncertain_flows().end())};
 }
 
 // Buckets overlap, so a run of consecutive records covers only the time from the end of the bucket
@@ -138,10 +143,42 @@ void hold_acknowledgment(const wire::SegmentRecord& record, RecoveredState& stat
   }
 }
 
+RecoveredState recover_link(const std::vector<const StoredRecord*>& records,
+                            const ClockTranslator& translator,
+                            HashImplementation hash_implementation, bool are_records_synced,
+                            TimePoint now) {
+  RecoveredState state;
+  std::array<std::vector<const wire::SegmentRecord*>, kDirectionCount> covering_records;
+  for (const StoredRecord* record : records) {
+    const wire::SegmentRecord& metadata = record->metadata;
+    if (translator.is_current_boot(metadata)) {
+      covering_records[metadata.direction()].push_back(&metadata);
+    }
+    if (metadata.has_bucket()) {
+      state.directions[metadata.direction()].buckets.push_back(
+          restore_bucket(*record, translator, hash_implementation));
+    }
+  }
+  for (size_t direction = 0; direction < kDirectionCount; ++direction) {
+    state.directions[direction].coverage = derive_coverage(covering_records[direction], now);
+    std::ranges::stable_sort(state.directions[direction].buckets, {},
+                             [](const Bucket& bucket) { return bucket.info.end; });
+  }
+  if (are_records_synced && !covering_records[0].empty() && !covering_records[1].empty()) {
+    state.sealed_through = to_time_point(std::min(covering_records[0].back()->next_start_ns(),
+                                                  covering_records[1].back()->next_start_ns()));
+  }
+  for (const auto& direction_records : covering_records) {
+    for (const wire::SegmentRecord* record : direction_records) hold_acknowledgment(*record, state);
+  }
+  return state;
+}
+
 }  // namespace
 
-Result<RecoveredState> recover_state(FileSystem& file_system, const Clock& clock,
-                                     uint64_t boot_hash, HashImplementation hash_implementation) {
+Result<RecoveredSegments> recover_segments(FileSystem& file_system, const Clock& clock,
+                                           uint64_t boot_hash,
+                                           HashImplementation hash_implementation) {
   BIFROST_ASSIGN(const std::vector<FileEntry> entries, file_system.list_files());
   std::vector<StoredRecord> records;
   std::map<uint64_t, TimePoint> segment_ends;
@@ -165,38 +202,23 @@ Result<RecoveredState> recover_state(FileSystem& file_system, const Clock& clock
 
   const ClockTranslator translator(clock, boot_hash, records);
   const TimePoint now = clock.now();
-  RecoveredState state;
-  std::array<std::vector<const wire::SegmentRecord*>, kDirectionCount> covering_records;
+  std::map<std::string, std::vector<const StoredRecord*>> link_records;
   for (const StoredRecord& record : records) {
-    const wire::SegmentRecord& metadata = record.metadata;
-    const TimePoint end = translator.get_end(metadata);
+    const TimePoint end = translator.get_end(record.metadata);
     // A record from the future was written before a virtual machine's clock was rolled back.
     if (end < now - kBucketLifetime || end > now) continue;
     TimePoint& segment_end = segment_ends[record.location.segment_id];
     segment_end = std::max(segment_end, end);
-    if (translator.is_current_boot(metadata)) {
-      covering_records[metadata.direction()].push_back(&metadata);
-    }
-    if (metadata.has_bucket()) {
-      state.directions[metadata.direction()].buckets.push_back(
-          restore_bucket(record, translator, hash_implementation));
-    }
+    link_records[record.metadata.link()].push_back(&record);
   }
-
-  for (const auto& [segment_id, end] : segment_ends) state.segments.push_back({segment_id, end});
-  for (size_t direction = 0; direction < kDirectionCount; ++direction) {
-    state.directions[direction].coverage = derive_coverage(covering_records[direction], now);
-    std::ranges::stable_sort(state.directions[direction].buckets, {},
-                             [](const Bucket& bucket) { return bucket.info.end; });
+  RecoveredSegments recovered;
+  for (const auto& [segment_id, end] : segment_ends)
+    recovered.segments.push_back({segment_id, end});
+  for (const auto& [link, own_records] : link_records) {
+    recovered.links[link] =
+        recover_link(own_records, translator, hash_implementation, are_segments_synced, now);
   }
-  if (are_segments_synced && !covering_records[0].empty() && !covering_records[1].empty()) {
-    state.sealed_through = to_time_point(std::min(covering_records[0].back()->next_start_ns(),
-                                                  covering_records[1].back()->next_start_ns()));
-  }
-  for (const auto& direction_records : covering_records) {
-    for (const wire::SegmentRecord* record : direction_records) hold_acknowledgment(*record, state);
-  }
-  return state;
+  return recovered;
 }
 
 }  // namespace bifrost

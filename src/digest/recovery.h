@@ -4,7 +4,9 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "common/clock.h"
@@ -22,14 +24,19 @@ struct RecoveredDirection {
 
 struct RecoveredState {
   std::array<RecoveredDirection, kDirectionCount> directions;
-  std::vector<SegmentInfo> segments;
   std::optional<TimePoint> sealed_through;
   // `sealed_through` must not advance until then, because an evicted bucket has not expired.
   TimePoint acknowledgment_hold_end = TimePoint::min();
 };
 
+struct RecoveredSegments {
+  std::map<std::string, RecoveredState> links;  // By SegmentRecord.link.
+  std::vector<SegmentInfo> segments;
+};
+
 // Fails only if the files cannot be listed.
-Result<RecoveredState> recover_state(FileSystem& file_system, const Clock& clock,
-                                     uint64_t boot_hash, HashImplementation hash_implementation);
+Result<RecoveredSegments> recover_segments(FileSystem& file_system, const Clock& clock,
+                                           uint64_t boot_hash,
+                                           HashImplementation hash_implementation);
 
 }  // namespace bifrost

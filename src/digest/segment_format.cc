@@ -14,7 +14,9 @@ namespace {
 // The format version follows.
 constexpr std::string_view kRecordMagic = "BFRSTSG";
 constexpr char kFirstFormatVersion = '1';
-constexpr char kFormatVersion = '2';
+// Only a record that names its link has version 3, so that earlier releases skip exactly those.
+constexpr char kUnnamedLinkFormatVersion = '2';
+constexpr char kFormatVersion = '3';
 constexpr size_t kMetadataSizeOffset = 8;
 constexpr size_t kChecksumOffset = 12;
 constexpr size_t kFixedHeaderSize = 20;
@@ -33,6 +35,7 @@ bool is_valid_gap(const wire::StoredGap& gap) {
 
 bool is_valid_bucket(const wire::StoredBucket& bucket) {
   return bucket.key().size() == sizeof(HashKey) &&
+         std::ranges::is_sorted(bucket.uncertain_flows()) &&
          decode_index_set(bucket.destination_slots(), kDestinationSlotCount).has_value();
 }
 
@@ -130,7 +133,8 @@ void append_record_header(const wire::SegmentRecord& metadata, uint64_t segment_
   const std::string bytes = metadata.SerializeAsString();
   std::array<uint8_t, kFixedHeaderSize> header{};
   std::ranges::copy(kRecordMagic, header.begin());
-  header[kRecordMagic.size()] = kFormatVersion;
+  header[kRecordMagic.size()] =
+      metadata.link().empty() ? kUnnamedLinkFormatVersion : kFormatVersion;
   store_big_u32(&header[kMetadataSizeOffset], bytes.size());
   // A sender controls the destination bitmap. The random seed prevents it from embedding a record
   // there for the scanner to find after corruption.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/protocol_limits.h"
-#include "digest/degraded_mode.h"
 #include "packet/sample_batch.h"
 
 namespace bifrost {
@@ -19,10 +18,10 @@ int64_t to_nanoseconds(TimePoint time) {
 
 }  // namespace
 
-SyncQueue::SyncQueue(EventLoop& loop, SegmentLog log, const Options& options,
+SyncQueue::SyncQueue(EventLoop& loop, SegmentStore& segments, const Options& options,
                      std::function<void()> on_write_done)
     : loop_(loop),
-      log_(std::make_shared<SegmentLog>(std::move(log))),
+      segments_(segments),
       options_(options),
       on_write_done_(std::move(on_write_done)),
       run_id_(loop.generate_random()),
@@ -78,22 +77,16 @@ void SyncQueue::write_if_due() {
   for (size_t index = 0; index < in_flight_count_; ++index) {
     records.push_back(make_record(entries_[index]));
   }
-  auto locations = std::make_shared<Result<std::vector<FilterLocation>>>();
-  loop_.run_blocking(
-      [weak_log = std::weak_ptr(log_), records = std::move(records), locations, now = loop_.now(),
-       segment_id = loop_.generate_random()]() mutable {
-        if (const auto log = weak_log.lock()) {
-          *locations = log->write_records(std::move(records), now, segment_id);
-        }
-      },
-      guard_.wrap_callback([this, locations] { finish_write(*locations); }));
+  segments_.write_records(std::move(records),
+                          guard_.wrap_callback(std::bind_front(&SyncQueue::finish_write, this)));
 }
 
 OutgoingRecord SyncQueue::make_record(const Entry& entry) const {
   const ClosedInterval& interval = entry.interval;
   OutgoingRecord record;
   wire::SegmentRecord& metadata = record.metadata;
-  metadata.set_boot_hash(options_.boot_hash);
+  metadata.set_boot_hash(segments_.get_boot_hash());
+  metadata.set_link(options_.link);
   metadata.set_run_id(run_id_);
   metadata.set_direction(interval.direction);
   metadata.set_sequence(entry.sequence);
@@ -115,12 +108,15 @@ OutgoingRecord SyncQueue::make_record(const Entry& entry) const {
     stored.set_id(bucket->info.id);
     stored.set_key(std::string(to_string_view(bucket->hash.get_key())));
     *stored.mutable_destination_slots() = encode_index_set(bucket->destinations->get_slots());
+    if (const UncertainFlows& flows = bucket->uncertain_flows) {
+      stored.mutable_uncertain_flows()->Assign(flows->begin(), flows->end());
+    }
     record.filter = bucket->filter;
   }
   return record;
 }
 
-void SyncQueue::finish_write(const Result<std::vector<FilterLocation>>& locations) {
+void SyncQueue::finish_write(const Result<std::span<const FilterLocation>>& locations) {
   in_flight_count_ = 0;
   has_last_write_failed_ = !locations;
   if (locations) {
@@ -132,8 +128,6 @@ void SyncQueue::finish_write(const Result<std::vector<FilterLocation>>& location
       }
       entries_.pop_front();
     }
-  } else {
-    report_degraded_mode("write_failed", locations.error().message);
   }
   on_write_done_();
   if (locations) write_if_due();

@@ -14,7 +14,7 @@
 #include "common/event_loop.h"
 #include "digest/bucket.h"
 #include "digest/coverage.h"
-#include "digest/segment_log.h"
+#include "digest/segment_store.h"
 
 namespace bifrost {
 
@@ -31,14 +31,14 @@ struct ClosedInterval {
 class SyncQueue {
  public:
   struct Options {
-    uint64_t boot_hash = 0;
+    std::string link;
     Duration sync_interval{};
     std::optional<TimePoint> sealed_through;  // These two are from recovery.
     TimePoint acknowledgment_hold_end = TimePoint::min();
   };
 
   // `on_write_done` runs after each write. After a successful one, its buckets have a location.
-  SyncQueue(EventLoop& loop, SegmentLog log, const Options& options,
+  SyncQueue(EventLoop& loop, SegmentStore& segments, const Options& options,
             std::function<void()> on_write_done);
 
   void push_interval(ClosedInterval interval);
@@ -60,11 +60,10 @@ class SyncQueue {
   void write_if_due();
   size_t count_due_entries() const;
   OutgoingRecord make_record(const Entry& entry) const;
-  void finish_write(const Result<std::vector<FilterLocation>>& locations);
+  void finish_write(const Result<std::span<const FilterLocation>>& locations);
 
   EventLoop& loop_;
-  // A write that has not started when the queue is destroyed is dropped.
-  const std::shared_ptr<SegmentLog> log_;
+  SegmentStore& segments_;
   CallbackGuard guard_;
   const Options options_;
   const std::function<void()> on_write_done_;

@@ -62,12 +62,6 @@ HeaderResult skip_typed_header(ByteSpan bytes, size_t size) {
   return NextHeader{load_big_u16(&bytes[size - 2]), size};
 }
 
-bool has_valid_ipv4_checksum(ByteSpan header) {
-  uint32_t sum = 0;
-  for (size_t offset = 0; offset < header.size(); offset += 2) sum += load_big_u16(&header[offset]);
-  return sum % UINT16_MAX == 0;
-}
-
 // MPLS does not name its payload. A pseudowire starts with a control word or with a MAC address,
 // whose first byte may resemble an IPv4 header with options.
 HeaderResult skip_mpls_stack(ByteSpan bytes) {
@@ -180,6 +174,12 @@ HeaderResult skip_link_header(uint16_t type, ByteSpan bytes) {
 }
 
 }  // namespace
+
+bool has_valid_ipv4_checksum(ByteSpan header) {
+  uint32_t sum = 0;
+  for (size_t offset = 0; offset < header.size(); offset += 2) sum += load_big_u16(&header[offset]);
+  return sum % UINT16_MAX == 0;
+}
 
 IpPayloadResult remove_link_headers(uint16_t type, ByteSpan payload) {
   bool follows_mpls = false;

@@ -137,6 +137,7 @@ void DigestSearcher::search_direction(uint64_t search_id, DirectionSearchResult&
   DigestLookupResult in_memory =
       store_.look_up(result.direction, search.result->samples, search.result->reference);
   result.buckets = std::move(in_memory.buckets);
+  result.uncertain_buckets = std::move(in_memory.uncertain_buckets);
   if (in_memory.unread_buckets.empty()) return;
 
   search.unread_buckets[result.direction] = in_memory.unread_buckets;

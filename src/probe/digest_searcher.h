@@ -27,6 +27,7 @@ struct DirectionSearchResult {
   std::vector<BucketResult> buckets;
   // A sample without a match is unknown if its window overlaps one of these.
   std::vector<CoverageGap> gaps;
+  std::vector<BucketResult> uncertain_buckets;  // As in DigestLookupResult.
   bool has_identical_matches = false;  // Most matches of a bucket are repeats of a few packets.
 };
 

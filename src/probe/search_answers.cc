@@ -1,6 +1,7 @@
 #include "probe/search_answers.h"
 
 #include <algorithm>
+#include <ranges>
 #include <unordered_map>
 
 #include "common/protocol_limits.h"
@@ -38,13 +39,23 @@ void encode_unknown_samples(const SearchResult& search, const DirectionSearchRes
   for (const BucketResult& bucket : result.buckets) {
     for (const uint32_t index : bucket.matched_indexes) is_matched[index] = true;
   }
+  std::vector<bool> is_uncertain(search.samples.size());
+  for (const BucketResult& bucket : result.uncertain_buckets) {
+    auto indexes = bucket.matched_indexes |
+                   std::views::filter([&](uint32_t index) { return !is_matched[index]; });
+    for (const uint32_t index : indexes) is_uncertain[index] = true;
+    if (indexes.empty()) continue;
+    *message.add_gaps() =
+        encode_gap({wire::GAP_REASON_CAPTURE_DROPS, bucket.bucket.start, bucket.bucket.end, 0},
+                   search.reference.time);
+  }
   std::vector<bool> is_cause(result.gaps.size());
   std::vector<uint32_t> unknown_indexes;
   for (uint32_t index = 0; index < search.samples.size(); ++index) {
     if (is_matched[index]) continue;
     const TimePoint start = search.get_window_start(search.samples.get_age(index));
     const TimePoint end = search.get_window_end(search.samples.get_age(index));
-    bool is_unknown = false;
+    bool is_unknown = is_uncertain[index];
     for (size_t gap_index = 0; gap_index < result.gaps.size(); ++gap_index) {
       if (result.gaps[gap_index].start > end || result.gaps[gap_index].end < start) continue;
       is_cause[gap_index] = true;
@@ -81,7 +92,9 @@ wire::DirectionResult encode_direction_result(const SearchResult& search,
   }
   compact_matches(message, kMaxDirectionBytes);
   message.set_expected_false_matches(expected_false_matches);
-  if (!result.gaps.empty()) encode_unknown_samples(search, result, message);
+  if (!result.gaps.empty() || !result.uncertain_buckets.empty()) {
+    encode_unknown_samples(search, result, message);
+  }
   return message;
 }
 

@@ -17,11 +17,13 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   }
   segment.append(to_string_view({data, size}));
 
-  const auto state = recover_state(disk, SystemClock(), 0, HashImplementation::kPortable);
-  for (const RecoveredDirection& direction : state.value().directions) {
-    for (const Bucket& bucket : direction.buckets) {
-      const auto filter = read_filter(disk, *bucket.location);
-      if (!filter && filter.error().code != ErrorCode::kCorrupt) std::abort();
+  const auto state = recover_segments(disk, SystemClock(), 0, HashImplementation::kPortable);
+  for (const auto& [link, link_state] : state.value().links) {
+    for (const RecoveredDirection& direction : link_state.directions) {
+      for (const Bucket& bucket : direction.buckets) {
+        const auto filter = read_filter(disk, *bucket.location);
+        if (!filter && filter.error().code != ErrorCode::kCorrupt) std::abort();
+      }
     }
   }
   return 0;

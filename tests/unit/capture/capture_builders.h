@@ -98,10 +98,18 @@ struct RecordingSink final : PacketSink {
   void report_gap(Direction direction, const CoverageGap& gap) override {
     gaps[direction].push_back(gap);
   }
+  void report_lost_packets(Direction direction, double packet_count) override {
+    lost_counts[direction] += packet_count;
+  }
+  void mark_flow_uncertain(Direction /*direction*/, const DigestInput& input) override {
+    uncertain_inputs.push_back(input);
+  }
   void mark_drained(TimePoint time) override { drained_through = time; }
 
-  std::array<std::vector<DigestInput>, 2> packets;  // Both are indexed by Direction.
+  std::array<std::vector<DigestInput>, 2> packets;  // These are indexed by Direction.
   std::array<std::vector<CoverageGap>, 2> gaps;
+  std::array<double, 2> lost_counts{};
+  std::vector<DigestInput> uncertain_inputs;
   TimePoint drained_through;
 };
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <rapidcheck.h>
 
+#include "capture/offload.h"
 #include "common/protocol_limits.h"
 #include "common/recent_warnings.h"
 #include "tests/support/counter_watcher.h"
@@ -174,6 +175,8 @@ class IntervalDispatcher {
     return std::exchange(sink_.gaps[wire::DIRECTION_IN], {});
   }
 
+  const RecordingSink& get_sink() const { return sink_; }
+
  private:
   RecordingSink sink_;
   FrameDispatcher dispatcher_;
@@ -259,6 +262,76 @@ TEST(FrameDispatcher, MplsPayloadThatResemblesIpIsAGapOnALinkWithPseudowires) {
   EXPECT_EQ(dispatcher.dispatch_interval({pseudowire}).size(), 1);
 }
 
+TEST(FrameDispatcher, RareShortMergedPacketMakesItsFlowUncertainByDefault) {
+  const std::string header = build_frame(make_syn(1)).substr(0, 12);
+  for (const std::string& tags : {std::string(), encode_words({0x81000005})}) {
+    std::vector frames(100'000, build_frame(make_syn(1)));
+    frames.back() = header + tags + std::string("\x08\x00", 2) + build_offloaded_segment(200);
+    const RecordingSink sink = dispatch_all({}, frames);
+    EXPECT_THAT(sink.uncertain_inputs, ElementsAre(sink.packets[0].back()));
+    EXPECT_THAT(sink.gaps[0], IsEmpty());
+  }
+}
+
+TEST(FrameDispatcher, QuickChecksumTestAgreesWithTheFullOne) {
+  for (const char* destination : {"198.18.0.1", "2001:db8:ffff::1"}) {
+    for (const uint8_t protocol : {kProtocolTcp, kProtocolUdp}) {
+      PacketSpec spec = make_syn(1, destination);
+      spec.protocol = protocol;
+      spec.payload_size = 100;
+      std::string frame = build_frame(spec);
+      const size_t offset = frame.size() - 100 - (protocol == kProtocolTcp ? 4 : 2);
+      size_t partial_count = 0;
+      for (size_t checksum = 1; checksum <= UINT16_MAX; ++checksum) {
+        frame.replace(offset, 2, encode_words({checksum << 16}), 0, 2);
+        const bool is_partial =
+            may_differ_from_wire(*parse_packet(to_byte_span(frame), LinkType::kEthernet));
+        ASSERT_NE(has_final_checksum(to_byte_span(frame), LinkType::kEthernet), is_partial);
+        partial_count += is_partial;
+      }
+      EXPECT_EQ(partial_count, 1);
+    }
+  }
+}
+
+std::string add_mpls_header(const std::string& payload) {
+  return std::string(10, '\0') + encode_words({0x8847, 0x00002140}) + payload;
+}
+
+TEST(FrameDispatcher, RecordsThePacketOfAPseudowireThatResemblesIpByDefault) {
+  for (const char* destination : {"198.18.0.1", "2001:db8::1"}) {
+    const PacketSpec spec = make_syn(1, destination);
+    for (int first_byte = 0; first_byte < 256; ++first_byte) {
+      const std::string inner = char(first_byte) + build_frame(spec).substr(1);
+      const RecordingSink sink = dispatch_all({}, {add_mpls_header(inner)});
+      EXPECT_TRUE(std::ranges::count(sink.packets[0], build_digest_input(spec)) == 1 ||
+                  sink.gaps[0].size() == 1)
+          << first_byte;
+    }
+  }
+}
+
+TEST(FrameDispatcher, UnreadablePseudowireThatResemblesIpv4IsAGap) {
+  std::string macsec = build_frame(make_syn(1));
+  macsec.replace(0, 4, encode_words({0x45000028})).replace(12, 2, "\x88\xe5");
+  EXPECT_EQ(dispatch_all({}, {add_mpls_header(macsec)}).gaps[0].size(), 1);
+}
+
+TEST(FrameDispatcher, IpOverMplsIsNoGapForAnySourceNetwork) {
+  std::vector<std::string> frames;
+  for (const char* destination : {"198.18.0.1", "2001:db8::1"}) {
+    PacketSpec spec = make_syn(1, destination);
+    for (uint32_t number = 0; number <= UINT16_MAX; ++number) {
+      // These bytes are where a pseudowire has its EtherType.
+      store_big_u16(&spec.source.bytes[spec.source.is_ipv6 ? 4 : 0], number);
+      frames.push_back(add_mpls_header(build_frame(spec, LinkType::kRawIp)));
+    }
+  }
+  const RecordingSink sink = dispatch_all({}, frames);
+  EXPECT_THAT(sink.gaps[0], IsEmpty());
+  EXPECT_EQ(sink.packets[0].size(), frames.size());
+}
+
 TEST(FrameDispatcher, IgnoresPartialChecksumsIfOffloadDetectionIsOff) {
   IntervalDispatcher dispatcher({.offloads = OffloadState::kOff}, LinkType::kRawIp);
   EXPECT_THAT(dispatcher.dispatch_interval(build_offloaded_segments(100, 50)), IsEmpty());
@@ -287,6 +360,128 @@ TEST(FrameDispatcher, ReportsMissingTunnelSequenceNumbersAsAGap) {
               ElementsAre(CoverageGap{wire::GAP_REASON_CAPTURE_DROPS, TimePoint(10s),
                                       TimePoint(14s), 0.75}));
   EXPECT_EQ(upstream_drops.get_increase(), 3);
+}
+
+std::vector<uint32_t> list_numbers(uint32_t first, uint32_t count, uint32_t step = 1) {
+  std::vector<uint32_t> numbers;
+  for (uint32_t index = 0; index < count; ++index) numbers.push_back(first + index * step);
+  return numbers;
+}
+
+TEST(FrameDispatcher, AddsSustainedSequenceLossToTheRates) {
+  for (const uint32_t step : {2, 10}) {
+    IntervalDispatcher dispatcher({.tunnel = TunnelOptions{}}, LinkType::kEthernet);
+    for (uint32_t first = 0; first < 10'000 * step; first += 100 * step) {
+      dispatcher.dispatch_interval(build_erspan_frames(list_numbers(first, 100, step)), 10ms);
+    }
+    EXPECT_NEAR(dispatcher.get_sink().lost_counts[0], 10'000 * (step - 1), 10 * step);
+  }
+}
+
+TEST(FrameDispatcher, DoesNotAddAJumpOrAnOutageToTheRates) {
+  IntervalDispatcher dispatcher({.tunnel = TunnelOptions{}}, LinkType::kEthernet);
+  dispatcher.dispatch_interval(build_erspan_frames(list_numbers(0, 100)), 10ms);
+  dispatcher.dispatch_interval(build_erspan_frames(list_numbers(1000, 100)), 10ms);
+  dispatcher.dispatch_interval(build_erspan_frames(list_numbers(1'000'000, 100)), 1s);
+  dispatcher.dispatch_interval({}, 10ms);
+  dispatcher.dispatch_interval(build_erspan_frames(list_numbers(1'001'000, 100)), 10ms);
+  EXPECT_EQ(dispatcher.get_sink().lost_counts[0], 0);
+}
+
+// An input of three links. Identifier N selects link N - 1.
+class SplitDispatcherTest : public testing::Test {
+ protected:
+  void open_input(const FrameOptions& options) {
+    splitter_.set_routes({{1, {&links_[0]}}, {2, {&links_[1]}}, {3, {&links_[2]}}});
+    dispatcher_.emplace("split", options, splitter_);
+  }
+
+  void dispatch_interval(const std::vector<std::string>& frames) {
+    for (RecordingSink& link : links_) link = {};
+    std::vector<ByteSpan> spans(frames.size());
+    std::ranges::transform(frames, spans.begin(), to_byte_span);
+    dispatcher_->dispatch_frames(spans, LinkType::kEthernet);
+    dispatcher_->flush(now_, now_ + 10ms);
+    now_ += 10ms;
+  }
+
+  static std::string build_tagged_frame(uint16_t vlan_id, uint32_t sequence = 0) {
+    PacketSpec spec = make_syn(sequence);
+    spec.vlan_id = vlan_id;
+    return build_frame(spec);
+  }
+
+  std::array<RecordingSink, 3> links_;
+  LinkSplitter splitter_;
+  std::optional<FrameDispatcher> dispatcher_;
+  TimePoint now_{100s};
+};
+
+TEST_F(SplitDispatcherTest, GivesEachLinkItsVlanAndReportsOtherVlans) {
+  const CounterWatcher unmapped("probe_unmapped_frames_total");
+  open_input({.split_rule = SplitRule::kVlan});
+  std::vector<std::string> frames;
+  std::array<std::vector<DigestInput>, 4> expected;
+  for (uint32_t index = 0; index < 4000; ++index) {
+    frames.push_back(build_tagged_frame(1 + index % 4, index));
+    expected[index % 4].push_back(build_digest_input(make_syn(index)));
+  }
+  dispatch_interval(frames);
+  for (size_t index = 0; index < links_.size(); ++index) {
+    EXPECT_EQ(links_[index].packets[0], expected[index]);
+    EXPECT_THAT(links_[index].gaps[0], IsEmpty());
+  }
+  EXPECT_EQ(unmapped.get_increase(), 1000);
+  EXPECT_THAT(list_recent_warnings(),
+              testing::Contains("input split: ignoring the frames of VLAN 4, which no link lists"));
+}
+
+TEST_F(SplitDispatcherTest, UnreadableFrameIsAGapOfItsLinkOrElseOfAll) {
+  open_input({.split_rule = SplitRule::kVlan});
+  dispatch_interval({build_tagged_frame(1), build_tagged_frame(2).substr(0, 30)});
+  EXPECT_THAT(links_[0].gaps[0], IsEmpty());
+  EXPECT_EQ(links_[1].gaps[0].size(), 1);
+  dispatch_interval({build_tagged_frame(2).substr(0, 13)});
+  for (const RecordingSink& link : links_) EXPECT_EQ(link.gaps[0].size(), 1);
+}
+
+TEST_F(SplitDispatcherTest, NewRoutesApplyToTheNextFrameWithoutAGap) {
+  open_input({.direction_rule = DirectionRule::kLink, .split_rule = SplitRule::kVlan});
+  dispatch_interval({build_tagged_frame(1), build_tagged_frame(2)});
+  splitter_.set_routes(
+      {{0, {&links_[0], wire::DIRECTION_IN}}, {2, {&links_[0], wire::DIRECTION_OUT}}});
+  dispatch_interval({build_tagged_frame(1), build_tagged_frame(2, 7), build_frame(make_syn(8))});
+  EXPECT_THAT(links_[0].packets, ElementsAre(ElementsAre(build_digest_input(make_syn(8))),
+                                             ElementsAre(build_digest_input(make_syn(7)))));
+  EXPECT_THAT(links_[0].gaps, ElementsAre(IsEmpty(), IsEmpty()));
+  EXPECT_THAT(links_[1].packets, ElementsAre(IsEmpty(), IsEmpty()));
+}
+
+TEST_F(SplitDispatcherTest, SequenceLossOfOneSessionConcernsOnlyItsLink) {
+  open_input({.tunnel = TunnelOptions{}, .split_rule = SplitRule::kTunnelId});
+  const auto dispatch_numbers = [&](const std::vector<uint32_t>& first_numbers, uint32_t second) {
+    std::vector<std::string> frames = build_erspan_frames(first_numbers, 1);
+    frames.push_back(build_erspan_frames({second}, 2)[0]);
+    dispatch_interval(frames);
+  };
+  dispatch_numbers({0}, 0);
+  dispatch_numbers({2, 4, 6}, 1);
+  EXPECT_EQ(links_[0].gaps[0].at(0).lost_fraction, 0.5);
+  EXPECT_EQ(links_[0].lost_counts[0], 2);
+  EXPECT_THAT(links_[1].gaps[0], IsEmpty());
+  EXPECT_EQ(links_[1].lost_counts[0], 0);
+}
+
+TEST_F(SplitDispatcherTest, DividesKernelDropsLikeTheFramesAndCountsThemOnce) {
+  open_input({.tunnel = TunnelOptions{}, .split_rule = SplitRule::kTunnelId});
+  std::vector<std::string> frames = build_erspan_frames(list_numbers(0, 30), 1);
+  std::ranges::copy(build_erspan_frames(list_numbers(0, 10), 2), std::back_inserter(frames));
+  dispatcher_->add_local_loss(400);
+  dispatch_interval(frames);
+  EXPECT_EQ(links_[0].lost_counts[0], 300);
+  EXPECT_EQ(links_[1].lost_counts[0], 100);
+  dispatch_interval(build_erspan_frames({130, 231, 332}, 1));
+  EXPECT_EQ(links_[0].lost_counts[0], 0);
 }
 
 TEST(FrameDispatcher, FollowsRestartedAndInterleavedSequenceCounters) {
