@@ -22,6 +22,7 @@ namespace {
 struct VictimsOptions {
   std::vector<uint64_t> first_seeds = {std::random_device{}()};
   uint64_t seed_count = 14;
+  bool is_mixed = false;
   std::vector<std::string> case_names;
   double rate_scale = 1;
   unsigned thread_count = 1;
@@ -50,7 +51,9 @@ std::vector<VictimResult> list_victim_cases(const VictimsOptions& options) {
   }
   for (const uint64_t first_seed : options.first_seeds) {
     for (uint64_t index = 0; index < options.seed_count && options.case_names.empty(); ++index) {
-      results.push_back({lab::generate_victim_case(first_seed + index)});
+      const uint64_t seed = first_seed + index;
+      results.push_back({options.is_mixed ? lab::generate_mixed_victim_case(seed)
+                                          : lab::generate_victim_case(seed)});
     }
   }
   for (VictimResult& result : results) {
@@ -211,6 +214,9 @@ void add_victims_benchmark(CLI::App& app) {
       ->delimiter(',');
   command.add_option("--count", options->seed_count, "Number of consecutive seeds")
       ->capture_default_str();
+  command.add_flag(
+      "--mixed", options->is_mixed,
+      "Equal parts of floods, floods beside crowds, crowds, new services and false alerts");
   std::vector<std::string> names = {"all"};
   for (const lab::VictimCase& named : lab::list_named_victim_cases()) names.push_back(named.name);
   command.add_option("--case", options->case_names, "Play these named cases instead of seeds")

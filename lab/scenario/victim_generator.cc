@@ -89,6 +89,11 @@ VictimFlood draw_victim_flood(const VictimCase& victim_case, Random& random) {
   return flood;
 }
 
+double draw_crowd_factor(const VictimCase& victim_case, Random& random) {
+  return random.draw_uniform(1.2,
+                             0.85 * std::min(victim_case.link_headroom, victim_case.udp_headroom));
+}
+
 // Two entries are in the victim's network, and two in each of its neighbors.
 Json build_entry_path(int index, double share) {
   Json links = {fmt::format("edge-{}", index)};
@@ -185,7 +190,13 @@ class VictimScenarioBuilder {
     std::vector<double> shares = compute_zipf_shares(kVictimEntryCount, kEntryZipfExponent);
     std::ranges::shuffle(shares, Random(case_.seed));
     Json flows = Json::array();
-    for (Json flow : traffic_.flows) {
+    Json legitimate_flows = traffic_.flows;
+    if (case_.new_service_fraction > 0) {
+      legitimate_flows.push_back(build_new_service());
+      legitimate_flows.back().update(
+          {{"pps", case_.new_service_fraction}, {"start_s", kOnsetSeconds}});
+    }
+    for (Json flow : legitimate_flows) {
       const double pps = case_.normal_pps * flow.value("pps", 0.0) / rate_scale_;
       flow.update({{"destination", get_destination()},
                    {"pps", pps},
@@ -235,6 +246,8 @@ std::string VictimCase::describe() const {
   std::string text = fmt::format("{} {:.0f}k", kVictimKindNames.at(static_cast<size_t>(victim)),
                                  normal_pps / 1000);
   if (crowd_factor > 1) text += fmt::format(", crowd x{:.1f}", crowd_factor);
+  if (new_service_fraction > 0)
+    text += fmt::format(", new service {:.0f}k", new_service_fraction * normal_pps / 1000);
   for (const VictimFlood& flood : floods) {
     text += fmt::format(", {} {:.0f}k", kFloodKindNames.at(static_cast<size_t>(flood.kind)),
                         flood.pps / 1000);
@@ -266,10 +279,7 @@ VictimCase generate_victim_case(uint64_t seed) {
                          .uses_flowspec = random.draw_chance(0.25),
                          .alert_names_vector = random.draw_chance(0.5),
                          .alert_delay_s = random.draw_time(0.5, 3)};
-  if (random.draw_chance(0.3)) {
-    victim_case.crowd_factor = random.draw_uniform(
-        1.2, 0.85 * std::min(victim_case.link_headroom, victim_case.udp_headroom));
-  }
+  if (random.draw_chance(0.3)) victim_case.crowd_factor = draw_crowd_factor(victim_case, random);
   const bool is_false_alert = random.draw_chance(victim_case.crowd_factor > 1 ? 0.5 : 0.05);
   const size_t flood_count = is_false_alert ? 0 : random.draw_choice({1, 1, 1, 1, 1, 2});
   while (victim_case.floods.size() < flood_count) {
@@ -278,6 +288,22 @@ VictimCase generate_victim_case(uint64_t seed) {
     if (std::ranges::count(victim_case.floods, flood.kind, &VictimFlood::kind) == 0) {
       victim_case.floods.push_back(flood);
     }
+  }
+  return victim_case;
+}
+
+VictimCase generate_mixed_victim_case(uint64_t seed) {
+  enum Event : uint8_t { kFlood, kFloodAndCrowd, kCrowd, kNewService, kNothing, kEventCount };
+  const auto event = static_cast<Event>(seed % kEventCount);
+  Random random(derive_seed(seed, 1));
+  VictimCase victim_case = generate_victim_case(seed);
+  victim_case.crowd_factor =
+      event == kFloodAndCrowd || event == kCrowd ? draw_crowd_factor(victim_case, random) : 1;
+  if (event == kNewService) victim_case.new_service_fraction = draw_log_uniform(random, 0.02, 0.6);
+  if (event > kFloodAndCrowd) {
+    victim_case.floods.clear();
+  } else if (victim_case.floods.empty()) {
+    victim_case.floods.push_back(draw_victim_flood(victim_case, random));
   }
   return victim_case;
 }

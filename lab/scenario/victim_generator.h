@@ -31,15 +31,22 @@ struct VictimCase {
   bool alert_names_vector = false;
   double alert_delay_s = 1;
   double crowd_factor = 1;  // The legitimate rate rises by this factor when the floods start.
+  // A UDP service that starts on a new port at that time, as a part of `normal_pps`.
+  double new_service_fraction = 0;
   std::vector<VictimFlood> floods;
 
   bool is_separable() const;
   // True if the operator has given the capacities or the legitimate rate at most doubles.
-  bool is_within_budget() const { return has_configured_capacities || crowd_factor <= 2; }
+  bool is_within_budget() const {
+    return has_configured_capacities || crowd_factor + new_service_fraction <= 2;
+  }
   std::string describe() const;
 };
 
 VictimCase generate_victim_case(uint64_t seed);
+// For comparing verdict policies. Of every five seeds, one each has a flood alone, a flood beside a
+// crowd, and under a false alert a crowd, a new service and normal traffic.
+VictimCase generate_mixed_victim_case(uint64_t seed);
 // Cases in which earlier planners placed harmful or useless limits.
 std::vector<VictimCase> list_named_victim_cases();
 

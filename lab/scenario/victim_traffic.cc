@@ -113,6 +113,12 @@ Json build_flood(FloodKind flood, VictimKind victim) {
   return flow;
 }
 
+Json build_new_service() {
+  return Json::parse(R"({"id": "new-service", "vector": "udp", "destination_port": 3478,
+      "sessions": {"count": 1000, "zipf_exponent": 0.3, "mean_duration_s": 600},
+      "replies": {"fraction": 0.8, "payload_size": 100}, "payload_sizes": [{"min": 20, "max": 100}]})");
+}
+
 bool is_separable(FloodKind flood, VictimKind victim) {
   switch (flood) {
     case FloodKind::kCopiedSyn:

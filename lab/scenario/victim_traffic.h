@@ -43,6 +43,9 @@ VictimTraffic get_victim_traffic(VictimKind victim);
 // Returns a scenario flow without a destination, a rate and paths.
 Json build_flood(FloodKind flood, VictimKind victim);
 
+// Likewise, a legitimate flow to a port that no victim uses.
+Json build_new_service();
+
 // True if a filter on ports, lengths and flags matches 99% of the flood and under 1% of the
 // victim's normal packets.
 bool is_separable(FloodKind flood, VictimKind victim);

@@ -21,8 +21,6 @@ constexpr double kNegligibleFraction = 0.001;
 constexpr double kMinLimitPps = 1;
 // Two probes measure the same peak over different seconds.
 constexpr double kMaxPeakRatio = 1.2;
-// Linux retransmits a SYN in each of the first 4 seconds without an answer.
-constexpr double kMaxSynsPerDelayedClient = 5;
 // Silence with stray packets gives a ceiling below this.
 constexpr double kMaxIdleCeilingPps = 40;
 // A count of this multiple of the current one may be a backlog, and raises no share.
@@ -106,7 +104,7 @@ bool may_have_delayed_clients(const LinkTraffic& traffic, const TrafficGroup& gr
   const double syns_per_client = may_retransmit ? kMaxSynsPerDelayedClient : 1;
   return !traffic.has_final_handshakes && traffic.ceiling_pps &&
          !exceeds_earlier_peak(traffic, syns_per_client) &&
-         traffic.get_rate_pps() < 2 * syns_per_client * group.usual_client_pps;
+         may_be_usual_clients(group, traffic.get_rate_pps(), syns_per_client);
 }
 
 bool exceeds_crowd(const LinkTraffic& traffic, const TrafficGroup& group) {
@@ -203,8 +201,9 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
                     std::max({flood_pps - figures.signature_pps, link_pps, kMinFloodPps})
           : 0;
   if (group.is_signature && layers.has_signature) {
-    const double normal_pps =
-        std::max({traffic.client_pps, traffic.proven_pps, std::min(group.normal_pps, ceiling_pps)});
+    // `group.normal_pps` is the destination's, of which the link had at most its earlier peak.
+    const double normal_pps = std::max(
+        {traffic.client_pps, traffic.proven_pps, std::min(group.normal_pps, ceiling_pps / 2)});
     const double rate_pps = 2 * normal_pps + share_pps;
     const bool spares_clients = normal_pps > 0 && layers.has_retransmitted_class &&
                                 group.filter.vector == wire::VECTOR_TCP_SYN;
@@ -273,6 +272,10 @@ bool completes_handshakes(const LinkTraffic& traffic) {
   const double count = traffic.get_handshake_count();
   return count >= kMinHandshakeCount &&
          traffic.incomplete_count <= kMaxNormalIncompleteFraction * count;
+}
+
+bool may_be_usual_clients(const TrafficGroup& group, double syn_pps, double syns_per_client) {
+  return syn_pps < 2 * syns_per_client * group.usual_client_pps;
 }
 
 void LinkTraffic::add_sample(Handshake handshake, double weight_pps, double handshake_weight_pps) {

@@ -15,6 +15,8 @@ namespace bifrost {
 // The part of a flood that is tolerated unless the operator states a rate.
 inline constexpr double kDefaultToleratedFraction = 0.005;
 inline constexpr double kMinFloodPps = 5;
+// Linux retransmits a SYN in each of the first 4 seconds without an answer.
+inline constexpr double kMaxSynsPerDelayedClient = 5;
 
 // One group's traffic on one link.
 struct LinkTraffic {
@@ -107,6 +109,9 @@ struct LimitDecision {
 
 // True if enough handshakes are known, and no more of them fail than congestion explains.
 bool completes_handshakes(const LinkTraffic& traffic);
+
+// True if the destination's usual clients could send `syn_pps`, with `syns_per_client` SYNs each.
+bool may_be_usual_clients(const TrafficGroup& group, double syn_pps, double syns_per_client);
 
 LimitDecision decide_limit(const LinkTraffic& traffic, const TrafficGroup& labelled_group,
                            const FloodFigures& figures, const RuleLayers& layers);

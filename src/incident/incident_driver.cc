@@ -297,7 +297,7 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
   std::vector<TrafficRate> group_rates;
   if (&stream == &streams_.own) {
     group_rates = measure_group_rates(stream.groups, samples, limited);
-    enable_rate_tests(capacity_, group_rates, stream.groups);
+    enable_rate_tests(capacity_, settings_.verdict_policy, group_rates, stream.groups);
   }
   signatures_.record_groups(stream, samples, profile_.normal, limited, flood_time_);
   // A failed measurement does not undo what the recent ones showed.

@@ -61,6 +61,8 @@ struct TrafficGroup {
   bool needs_link_evidence = false;
   // Only a partial profile makes it doubtful, so any rise above the link's earlier peak suffices.
   bool accepts_rise = false;
+  // Another group's signature explains the alert, so this one's rate test only proposes rules.
+  bool may_be_crowd = false;
   bool is_proven = false;  // It has the proven samples of `plain_filter`, and is never a flood.
   // With `is_outside_flood`: the part of the destination's rate that rerouting cannot explain, if
   // no signature shows the flood.

@@ -59,7 +59,13 @@ FloodFigures share_capacity(FloodFigures figures, const VictimCapacity& capacity
   const double flood_pps =
       std::max(kMinFloodPps, std::max(figures.flood_pps - unlimited.pps, load.limited_peak_pps) -
                                  figures.signature_pps - idle_peak_pps);
-  unlimited += capacity.background;
+  const LinkLoads no_loads;
+  const auto found_loads = load.link_loads.find(group.filter);
+  const LinkLoads& link_loads =
+      found_loads == load.link_loads.end() ? no_loads : found_loads->second;
+  // No probe counts the traffic outside the incident's filter, so it is taken to follow the
+  // clients.
+  unlimited += capacity.background * measure_client_growth(link_loads);
 
   const double limited_client_pps =
       std::max(0.0, group.ceiling_pps.value_or(0) / 2 - unlimited_vector_pps);
@@ -75,15 +81,15 @@ FloodFigures share_capacity(FloodFigures figures, const VictimCapacity& capacity
         (used_fraction * service->second.estimate_capacity_pps() - unlimited_vector_pps) *
         flood_pps / (vector_pps > 0 ? std::min(flood_pps, vector_pps) : flood_pps);
   }
-  // No host serves as many SYNs as its link carries.
   if (capacity.line_rate && inseparable.total.line_bps > 0 &&
-      (available_pps || vector != wire::VECTOR_TCP_SYN)) {
+      (available_pps || capacity.serves_line_rate(vector))) {
     const double line_pps = (used_fraction * capacity.line_rate->bps - unlimited.line_bps) *
                             inseparable.total.pps / inseparable.total.line_bps;
     available_pps = std::min(available_pps.value_or(INFINITY), line_pps);
   }
   if (!available_pps) return figures;
-  figures.capacity_pps = std::max(0.0, *available_pps);
+  available_pps = std::max(0.0, *available_pps);
+  figures.capacity_pps = *available_pps - sum_ceiling_excess_pps(link_loads, *available_pps);
   figures.flood_pps = flood_pps + figures.signature_pps;
   return figures;
 }

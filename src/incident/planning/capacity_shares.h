@@ -3,6 +3,8 @@
 #pragma once
 
 #include "evidence/limit_decision.h"
+#include "incident/planning/desired_limit.h"
+#include "incident/planning/link_loads.h"
 #include "incident/planning/victim_capacity.h"
 #include "incident/sampling/sample_stream.h"
 
@@ -11,6 +13,10 @@ namespace bifrost {
 struct VictimLoad {
   // By found group, before the limits. Empty unless a capacity or the gate needs them.
   std::map<SampleSource, std::vector<TrafficRate>> group_rates;
+  // Likewise, for the victim's own plain groups and the links with a ceiling.
+  std::map<TrafficFilter, LinkLoads> link_loads;
+  // With the gate: the victim is within its budget if no link grows by more than these have.
+  std::set<LimitKey> crowded_links;
   // What the victim receives from the groups and links that need no rule.
   std::map<Vector, TrafficRate> unlimited_rates;
   double limited_peak_pps = 0;  // Of all leases.
@@ -27,8 +33,8 @@ FloodFigures share_capacity(FloodFigures figures, const VictimCapacity& capacity
 // rate is high or not.
 FloodFigures bound_syn_class(FloodFigures figures, const VictimCapacity& capacity);
 
-// Such a rule passes its share and the verified clients besides that class, so they come off the
-// capacity in `figures`. `group` is the rule's.
+// A rule with classes passes its share and the verified clients besides the rest, so they come off
+// the capacity in `figures`. `group` is the rule's.
 FloodFigures reserve_other_classes(FloodFigures figures, const TrafficGroup& group);
 
 }  // namespace bifrost

@@ -8,13 +8,14 @@
 #include "incident/planning/rate_allocation.h"
 #include "incident/planning/rule_replacement.h"
 #include "incident/planning/unexplained_traffic.h"
+#include "incident/planning/verdict_policy.h"
 #include "incident/planning/verdicts.h"
 #include "incident/planning/victim_load.h"
 
 namespace bifrost {
 namespace {
 
-// An operator's order applies to the link's groups that are within their budget. Without any, it
+// An operator's order applies to the link's groups with a proposed rule. Without any, it
 // applies to the largest group, unless the link has a limit.
 void order_limit(const PlanInput& input, const Verdicts& verdicts, DesiredLimits& limits,
                  const LinkOverride& choice) {
@@ -35,7 +36,7 @@ void order_limit(const PlanInput& input, const Verdicts& verdicts, DesiredLimits
        element != verdicts.assessments.end() && element->first.link == link; ++element) {
     if (!is_matched(*element)) continue;
     const auto& [key, assessment] = *element;
-    if (assessment.decision.reason == wire::VERDICT_REASON_WITHIN_BUDGET) {
+    if (find_proposal_reason(assessment.decision.reason)) {
       has_proposal = true;
       add_limit(key, assessment);
     }

@@ -24,6 +24,38 @@ void remove_dropped_handshakes(double passed_ack_fraction, LinkTraffic& traffic)
   traffic.incomplete_count = trial_count - std::min(trial_count, traffic.complete_count);
 }
 
+// A flood that fills the victim's link also drops the ACKs of every entry's clients. If the
+// handshakes of `entry` may have failed for that reason, returns when the first signature was
+// limited, or TimePoint::min() if none is.
+std::optional<TimePoint> find_congestion_end(const PlanInput& input, const SampleStream& stream,
+                                             const ConfirmedEntry& entry, size_t group_index) {
+  constexpr size_t kMinAffectedEntryCount = 3;
+  constexpr double kMinAffectedFraction = 0.75;
+  const auto is_affected = [&](const ConfirmedEntry& each) {
+    const LinkTraffic& traffic = each.traffic[group_index];
+    return traffic.incomplete_count > 0 && traffic.complete_count > 0;
+  };
+  if (!is_affected(entry) || std::ranges::none_of(stream.found_groups, is_separable))
+    return std::nullopt;
+  size_t entry_count = 0;
+  size_t affected_count = 0;
+  for (const ConfirmedEntry& each : stream.found.entries) {
+    if (each.key.kind != EntryKind::kIngress) continue;
+    entry_count += each.traffic[group_index].get_handshake_count() >= kMinClientHandshakeCount;
+    affected_count += is_affected(each);
+  }
+  if (affected_count < kMinAffectedEntryCount ||
+      double(affected_count) < kMinAffectedFraction * double(entry_count)) {
+    return std::nullopt;
+  }
+  std::optional<TimePoint> end_time;
+  for (const auto& [key, lease] : input.leases.get_leases()) {
+    if (lease.is_in_force() && key.rule != stream.found_groups[group_index].filter)
+      end_time = std::min(end_time.value_or(lease.state_time), lease.state_time);
+  }
+  return end_time.value_or(TimePoint::min());
+}
+
 }  // namespace
 
 wire::Placement get_placement(EntryKind kind) {
@@ -134,6 +166,12 @@ LinkTraffic build_traffic(const PlanInput& input, const LeaseIndex& lease_index,
       ((stream.source != SampleSource::kVictim && !traffic.has_retransmitted_failures) ||
        evidence.failures.end - evidence.failures.start >= kMaxAckDelay);
   const TrafficGroup& group = stream.found_groups[group_index];
+  if (const auto end_time = find_congestion_end(input, stream, entry, group_index);
+      end_time && !group.is_signature) {
+    traffic.has_stalled_handshakes = true;
+    traffic.has_final_handshakes &=
+        evidence.failures.end >= std::max(evidence.failures.start, *end_time) + kMaxAckDelay;
+  }
   const TrafficFilter& filter = group.filter;
   // The victim's usual clients lack the signature of a flood that is already limited.
   traffic.has_final_handshakes |=

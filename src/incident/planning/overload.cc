@@ -37,7 +37,11 @@ wire::OverloadCause find_delivery_cause(const PlanInput& input, const Verdicts& 
   // A back end without the signature's match gets the plain rule.
   const bool has_own_rule = verdicts.assessments.contains({link, group.filter});
   const LimitKey key{link, has_own_rule ? group.filter : group.plain_filter};
-  if (proposals.contains(key)) return wire::OVERLOAD_CAUSE_OPERATOR_CHOICE;
+  if (const auto proposal = proposals.find(key); proposal != proposals.end()) {
+    return proposal->second.reason() == wire::PROPOSAL_REASON_POSSIBLE_CROWD
+               ? wire::OVERLOAD_CAUSE_POSSIBLE_CROWD
+               : wire::OVERLOAD_CAUSE_OPERATOR_CHOICE;
+  }
   const bool is_automatic = get_override_mode(input, key) == LinkOverride::MODE_AUTOMATIC &&
                             input.settings.mode != wire::REQUESTER_MODE_OBSERVE;
   if (input.leases.find_enforced_lease(key) != nullptr) {

@@ -3,6 +3,7 @@
 #include "common/protocol_limits.h"
 #include "incident/planning/link_overrides.h"
 #include "incident/planning/rate_allocation.h"
+#include "incident/planning/verdict_policy.h"
 #include "incident/planning/victim_load.h"
 #include "lease/rule.h"
 
@@ -13,10 +14,6 @@ namespace {
 // more than their errors: this factor, and this part of the destination's legitimate traffic.
 constexpr double kMinHarmFactor = 1.5;
 constexpr double kMinHarmFraction = 0.01;
-
-double get_earlier_peak_pps(std::optional<double> ceiling_pps) {
-  return std::max(0.0, ceiling_pps.value_or(0) - kCeilingMarginPps) / 2;
-}
 
 // Returns the destination's legitimate rate in the unit of its links' peaks, whose sum exceeds its
 // own peak.
@@ -102,10 +99,11 @@ Proposals withhold_limits(const PlanInput& input, const Verdicts& verdicts, Desi
   }
   for (const LimitKey& key : proposals | std::views::keys) limits.erase(key);
   for (const auto& [key, assessment] : verdicts.assessments) {
-    if (assessment.decision.reason == wire::VERDICT_REASON_WITHIN_BUDGET && !limits.contains(key) &&
+    const std::optional<wire::ProposalReason> reason =
+        find_proposal_reason(assessment.decision.reason);
+    if (reason && !limits.contains(key) &&
         get_override_mode(input, key) != LinkOverride::MODE_LIFTED) {
-      proposals.try_emplace(key, build_proposal(key, build_limit(input, key, assessment),
-                                                wire::PROPOSAL_REASON_WITHIN_BUDGET));
+      proposals.try_emplace(key, build_proposal(key, build_limit(input, key, assessment), *reason));
     }
   }
   return proposals;

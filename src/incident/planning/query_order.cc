@@ -16,6 +16,18 @@ void remove_suspect_samples(const WeightedSamples& samples, wire::LimitRequest::
   *group.mutable_samples() = encode_index_set(indexes);
 }
 
+// True if a link's verdict on the group at `index` depends on other links, which an ingress does
+// not see: their growth, or their failed handshakes.
+bool needs_all_links(std::span<const TrafficGroup> groups, std::span<const TrafficRate> rates,
+                     size_t index, wire::VerdictPolicy policy) {
+  const TrafficGroup& group = groups[index];
+  if (group.is_signature || group.is_proven) return false;
+  if (group.may_be_crowd) return true;
+  if (!group.uses_handshakes) return policy == wire::VERDICT_POLICY_GATED;
+  return std::ranges::any_of(groups, is_separable) &&
+         may_be_usual_clients(group, rates[index].pps, kMaxSynsPerDelayedClient);
+}
+
 }  // namespace
 
 wire::LimitRequest build_query_order(const WeightedSamples& samples,
@@ -36,10 +48,12 @@ wire::LimitRequest build_query_order(const WeightedSamples& samples,
   }
   wire::LimitRequest request =
       encode_limit_request(samples, groups, bound_syn_class(figures, capacity));
-  if (policy != wire::VERDICT_POLICY_GATED) return request;
   for (size_t index = 0; index < groups.size(); ++index) {
-    if (is_within_budget(get_budget_fraction(capacity, groups, rates, index)))
+    if (needs_all_links(groups, rates, index, policy) ||
+        (policy == wire::VERDICT_POLICY_GATED &&
+         is_within_budget(get_budget_fraction(capacity, groups, rates, index)))) {
       remove_suspect_samples(samples, *request.mutable_groups(static_cast<int>(index)));
+    }
   }
   return request;
 }

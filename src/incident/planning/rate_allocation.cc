@@ -83,7 +83,7 @@ FloodFigures get_rule_figures(const PlanInput& input, const DirectedLink& link,
         {link, layers.has_signature ? group.filter : group.plain_filter});
     figures = share_capacity(figures, input.capacity, input.load, stream.found_groups, group,
                              lease != nullptr && is_idle(*lease, input.now));
-    return layers.has_retransmitted_class && group.uses_handshakes
+    return (layers.has_retransmitted_class || layers.has_verified_class) && group.uses_handshakes
                ? reserve_other_classes(figures, group)
                : figures;
   }

@@ -1,5 +1,7 @@
 #include "incident/planning/unexplained_traffic.h"
 
+#include "incident/planning/verdict_policy.h"
+
 namespace bifrost {
 namespace {
 
@@ -39,7 +41,7 @@ double measure_unexplained_traffic(const PlanInput& input, const Verdicts& verdi
       const auto judged = verdicts.entries.find(entry.key.link);
       // The entry's verdict may be that of another group.
       const bool is_decided = (judged->second.verdict != wire::VERDICT_UNDECIDED ||
-                               judged->second.reason == wire::VERDICT_REASON_WITHIN_BUDGET) &&
+                               find_proposal_reason(judged->second.reason)) &&
                               entry.traffic[index].sample_count >= kMinGroupSampleCount;
       if ((!is_decided || needs_more_handshakes(entry.traffic[index])) &&
           !has_limit(limits, entry.key.link)) {

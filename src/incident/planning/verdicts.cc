@@ -9,7 +9,7 @@
 #include "incident/planning/rate_allocation.h"
 #include "incident/planning/round_log.h"
 #include "incident/planning/rule_selection.h"
-#include "incident/planning/victim_load.h"
+#include "incident/planning/verdict_policy.h"
 
 namespace bifrost {
 namespace {
@@ -174,13 +174,7 @@ void assess_entry(const PlanInput& input, const LeaseIndex& lease_index, Verdict
       assessment.decision.verdict = wire::VERDICT_UNDECIDED;
       assessment.decision.reason = wire::VERDICT_REASON_TOO_FEW_LABELS;
     }
-    if (input.settings.verdict_policy == wire::VERDICT_POLICY_GATED &&
-        assessment.decision.is_flood() &&
-        assessment.decision.reason != wire::VERDICT_REASON_HANDSHAKES_INCOMPLETE &&
-        is_within_budget(find_budget_fraction(input, stream, group))) {
-      assessment.decision.verdict = wire::VERDICT_UNDECIDED;
-      assessment.decision.reason = wire::VERDICT_REASON_WITHIN_BUDGET;
-    }
+    assessment.decision = apply_verdict_policy(input, stream, group, link, assessment.decision);
     const LinkTraffic& traffic = assessment.traffic;
     const LimitDecision& decision = assessment.decision;
     assessment.placement = get_placement(judged.kind);

@@ -1,5 +1,7 @@
 #include "incident/planning/victim_capacity.h"
 
+#include <numeric>
+
 #include "common/protocol_limits.h"
 
 namespace bifrost {
@@ -37,6 +39,11 @@ bool VictimCapacity::has_packet_rate(const TrafficGroup& group) const {
   return packet_rate && (group.ceiling_pps.value_or(0) - kCeilingMarginPps) / 2 < packet_rate->pps;
 }
 
+bool VictimCapacity::serves_line_rate(Vector vector) const {
+  return line_rate && vector != wire::VECTOR_TCP_SYN &&
+         (vector != wire::VECTOR_UDP || !has_udp_service);
+}
+
 std::optional<double> VictimCapacity::get_line_fraction(TrafficRate rate) const {
   if (!line_rate) return std::nullopt;
   return (rate + background).line_bps / line_rate->bps;
@@ -54,6 +61,7 @@ void VictimCapacity::apply_profile(const VictimProfile& profile, const TrafficFi
   peak_syn_answer_pps = profile.peak_answered_pps;
   background = {};
   normal_rates.clear();
+  std::map<std::optional<uint16_t>, double> udp_port_pps;
   for (const ObservedPacket& packet : profile.normal.packets) {
     const auto rate = TrafficRate::from_packets(packet.weight_pps, packet.input.get_packet_size());
     if (!packet.fits(filter)) {
@@ -64,7 +72,12 @@ void VictimCapacity::apply_profile(const VictimProfile& profile, const TrafficFi
       if (matches_vector(packet.input, static_cast<Vector>(vector)))
         normal_rates[static_cast<Vector>(vector)] += rate;
     }
+    if (matches_vector(packet.input, wire::VECTOR_UDP))
+      udp_port_pps[packet.input.get_destination_port()] += rate.pps;
   }
+  has_udp_service = std::ranges::any_of(udp_port_pps, [&](const auto& element) {
+    return 2 * element.second > normal_rates.at(wire::VECTOR_UDP).pps;
+  });
 }
 
 std::vector<TrafficRate> measure_group_rates(std::span<const TrafficGroup> groups,
@@ -90,7 +103,8 @@ std::vector<TrafficRate> measure_group_rates(std::span<const TrafficGroup> group
 
 std::optional<double> get_budget_fraction(const VictimCapacity& capacity,
                                           std::span<const TrafficGroup> groups,
-                                          std::span<const TrafficRate> rates, size_t index) {
+                                          std::span<const TrafficRate> rates, size_t index,
+                                          double client_growth) {
   const TrafficGroup& group = groups[index];
   const Vector vector = group.plain_filter.vector;
   const auto is_any = [](const TrafficGroup&) { return true; };
@@ -109,7 +123,7 @@ std::optional<double> get_budget_fraction(const VictimCapacity& capacity,
   }
   const std::optional<double> fraction = std::max(line_fraction, packet_fraction);
   // One capacity does not bound the other, but an inseparable group's rule would pass it anyway.
-  const bool is_passed = packet_fraction || (line_fraction && vector != wire::VECTOR_TCP_SYN);
+  const bool is_passed = packet_fraction || capacity.serves_line_rate(vector);
   if (is_separable(group) ? line_fraction && packet_fraction : is_passed) return fraction;
   if (!group.ceiling_pps) return std::nullopt;
   double equivalent_pps = vector_rate.pps;
@@ -118,21 +132,42 @@ std::optional<double> get_budget_fraction(const VictimCapacity& capacity,
     equivalent_pps = std::max(equivalent_pps,
                               vector_rate.line_bps * normal->second.pps / normal->second.line_bps);
   }
-  return std::max(fraction.value_or(0), equivalent_pps / std::max(1.0, *group.ceiling_pps));
+  return std::max(fraction.value_or(0),
+                  equivalent_pps / std::max(1.0, client_growth * *group.ceiling_pps));
 }
 
-void enable_rate_tests(const VictimCapacity& capacity, std::span<const TrafficRate> rates,
-                       std::span<TrafficGroup> groups) {
+std::vector<TrafficRate> remove_separable_rates(std::span<const TrafficGroup> groups,
+                                                std::span<const TrafficRate> rates) {
+  std::vector<TrafficRate> rest(rates.begin(), rates.end());
+  for (size_t index = 0; index < groups.size(); ++index) {
+    if (is_separable(groups[index])) rest[index] = {};
+  }
+  return rest;
+}
+
+void enable_rate_tests(const VictimCapacity& capacity, wire::VerdictPolicy policy,
+                       std::span<const TrafficRate> rates, std::span<TrafficGroup> groups) {
+  const bool is_gated = policy == wire::VERDICT_POLICY_GATED;
+  const std::vector<TrafficRate> rest = remove_separable_rates(groups, rates);
   const std::optional<double> line_fraction =
-      capacity.get_line_fraction(sum_group_rates(groups, rates, std::not_fn(is_separable)));
-  for (TrafficGroup& group : groups) {
-    if (group.is_signature || group.is_proven || !group.ceiling_pps) continue;
-    const double pps = sum_group_rates(groups, rates, [&](const TrafficGroup& each) {
-                         return each.plain_filter == group.plain_filter && !is_separable(each);
+      capacity.get_line_fraction(std::accumulate(rest.begin(), rest.end(), TrafficRate{}));
+  for (size_t index = 0; index < groups.size(); ++index) {
+    TrafficGroup& group = groups[index];
+    if (!group.is_outside_flood || group.is_signature || group.is_proven || !group.ceiling_pps)
+      continue;
+    const double pps = sum_group_rates(groups, rest, [&](const TrafficGroup& each) {
+                         return each.plain_filter == group.plain_filter;
                        }).pps;
-    if (pps > *group.ceiling_pps &&
-        std::max(line_fraction, capacity.get_packet_fraction(group, pps)) >= kSaturatedFraction) {
+    if (pps <= *group.ceiling_pps) continue;
+    // A group above its ceiling lacks a surplus only beside a flood with a header value.
+    const bool is_beside_signature = group.surplus_pps == 0;
+    if (std::max(line_fraction, capacity.get_packet_fraction(group, pps)) >= kSaturatedFraction) {
       group.is_outside_flood = false;
+      group.may_be_crowd = is_beside_signature && !is_gated;
+    } else if (is_gated && is_beside_signature && !group.uses_handshakes &&
+               !is_within_budget(get_budget_fraction(capacity, groups, rest, index))) {
+      group.is_outside_flood = false;
+      group.may_be_crowd = true;
     }
   }
 }

@@ -21,6 +21,7 @@ struct TrafficRate {
   TrafficRate operator+(TrafficRate other) const {
     return {pps + other.pps, line_bps + other.line_bps};
   }
+  TrafficRate operator*(double factor) const { return {factor * pps, factor * line_bps}; }
   TrafficRate& operator+=(TrafficRate other) { return *this = *this + other; }
 };
 
@@ -31,12 +32,16 @@ struct VictimCapacity {
   ServiceCapacities services;
   std::optional<double> peak_syn_answer_pps;
   std::map<Vector, TrafficRate> normal_rates;  // The profile's means within the incident's filter.
+  bool has_udp_service = false;                // Most normal UDP packets go to one port.
 
-  // Sets `background`, `normal_rates` and `peak_syn_answer_pps`.
+  // Sets `background`, `normal_rates`, `peak_syn_answer_pps` and `has_udp_service`.
   void apply_profile(const VictimProfile& profile, const TrafficFilter& filter);
 
   // False if the vector's earlier peak exceeds `packet_rate`, which then describes another service.
   bool has_packet_rate(const TrafficGroup& group) const;
+  // True if `line_rate` alone says how much of `vector` the victim can serve. A service does not
+  // handle as many SYNs or datagrams as its link carries.
+  bool serves_line_rate(Vector vector) const;
   // Returns the part of `line_rate` that `rate` and the background take.
   std::optional<double> get_line_fraction(TrafficRate rate) const;
   // Returns the part of `packet_rate`, or of the rate at which the victim has left requests
@@ -51,10 +56,11 @@ std::vector<TrafficRate> measure_group_rates(std::span<const TrafficGroup> group
 
 // Returns the load as a multiple of the budget of the group at `index`: the known capacities,
 // or else the ceiling of its vector at its normal packet size. Absent if neither is known. `rates`
-// has one element per group.
+// has one element per group. `client_growth` multiplies the ceiling.
 std::optional<double> get_budget_fraction(const VictimCapacity& capacity,
                                           std::span<const TrafficGroup> groups,
-                                          std::span<const TrafficRate> rates, size_t index);
+                                          std::span<const TrafficRate> rates, size_t index,
+                                          double client_growth = 1);
 
 // An unknown budget does not restrain a verdict.
 inline bool is_within_budget(std::optional<double> fraction) {
@@ -62,8 +68,14 @@ inline bool is_within_budget(std::optional<double> fraction) {
 }
 
 // A flood in one group exempts the others from the rate test. This ends the exemption of each
-// vector above its ceiling if the victim would be saturated even without the separable floods.
-void enable_rate_tests(const VictimCapacity& capacity, std::span<const TrafficRate> rates,
-                       std::span<TrafficGroup> groups);
+// vector above its ceiling if the victim would be saturated even without the separable floods, or
+// with the gate if it would be above its budget. It sets `may_be_crowd` where promise L2 (c) still
+// forbids a limit.
+void enable_rate_tests(const VictimCapacity& capacity, wire::VerdictPolicy policy,
+                       std::span<const TrafficRate> rates, std::span<TrafficGroup> groups);
+
+// Returns `rates` with 0 for the separable groups, which their own rules remove.
+std::vector<TrafficRate> remove_separable_rates(std::span<const TrafficGroup> groups,
+                                                std::span<const TrafficRate> rates);
 
 }  // namespace bifrost

@@ -7,6 +7,9 @@
 namespace bifrost {
 namespace {
 
+// Promise L4 (c) begins a little above this multiple of a link's earlier peak.
+constexpr double kMaxCrowdGrowth = 8;
+
 // The other kinds, and an outbound link's count, repeat packets that entered elsewhere.
 bool has_own_count(const ConfirmedEntry& entry) {
   return entry.key.kind != EntryKind::kAdjacent && entry.key.link.direction == wire::DIRECTION_IN;
@@ -18,7 +21,10 @@ double measure_mean_size(const SampleSet& set) {
   return size / std::max<double>(1, set.samples.size());
 }
 
-TrafficRate measure_group_load(const PlanInput& input, const SampleStream& stream, size_t index) {
+// Returns the group's rate on each link, and the mean size of its packets.
+std::pair<std::map<DirectedLink, double>, double> measure_link_rates(const PlanInput& input,
+                                                                     const SampleStream& stream,
+                                                                     size_t index) {
   const TrafficGroup& group = stream.found_groups[index];
   std::map<DirectedLink, double> link_pps;
   double sampled_pps = 0;
@@ -41,22 +47,95 @@ TrafficRate measure_group_load(const PlanInput& input, const SampleStream& strea
     if (key.rule == group.filter && lease.count && !group.is_proven && !group.is_overlapped)
       link_pps.try_emplace(key.link, lease.count->peak_pps);
   }
-  double pps = 0;
-  for (const double each : link_pps | std::views::values) pps += each;
-  return TrafficRate::from_packets(std::max(pps, stream.found.totals[index].delivered_pps),
-                                   size_sum / std::max(1.0, sampled_pps));
+  return {std::move(link_pps), size_sum / std::max(1.0, sampled_pps)};
+}
+
+LinkLoads build_link_loads(const PlanInput& input, size_t index,
+                           const std::map<DirectedLink, double>& link_pps) {
+  const SampleStream& stream = *input.streams.front();
+  const TrafficGroup& group = stream.found_groups[index];
+  LinkLoads loads;
+  for (const ConfirmedEntry& entry : stream.found.entries) {
+    const DirectedLink& link = entry.key.link;
+    if (entry.key.kind == EntryKind::kAdjacent || entry.traffic[index].proven_pps == 0) continue;
+    // The samples' mean lags behind a rise.
+    const auto count = count_group(input.counts, link, stream.found_groups, group, input.now);
+    const double counted_pps = count && has_own_count(entry) ? count->offered_pps : 0;
+    loads[link].proven_pps =
+        std::max(entry.traffic[index].proven_pps,
+                 counted_pps * (1 - stream.get_unproven_fraction(link, group.filter)));
+  }
+  for (const auto& [link, pps] : link_pps) loads[link].unproven_pps = pps;
+  for (auto& [link, load] : loads)
+    load.ceiling_pps = input.counts.find_ceiling(link, group.filter).value_or(0);
+  return loads;
+}
+
+void measure_group_loads(const PlanInput& input, const SampleStream& stream, VictimLoad& load) {
+  std::vector<TrafficRate>& rates = load.group_rates[stream.source];
+  rates.resize(stream.found_groups.size());
+  for (size_t index = 0; index < std::min(rates.size(), stream.found.totals.size()); ++index) {
+    const auto [link_pps, packet_size] = measure_link_rates(input, stream, index);
+    double pps = 0;
+    for (const double each : link_pps | std::views::values) pps += each;
+    rates[index] = TrafficRate::from_packets(
+        std::max(pps, stream.found.totals[index].delivered_pps), packet_size);
+    const TrafficGroup& group = stream.found_groups[index];
+    if (&stream == input.streams.front() && !group.is_signature && !group.is_outside_flood)
+      load.link_loads[group.filter] = build_link_loads(input, index, link_pps);
+  }
+}
+
+// The links with the highest growth get rules first, until the rest fit into the budget.
+void find_crowded_links(const PlanInput& input, size_t index, const LinkLoads& loads,
+                        VictimLoad& load) {
+  const std::vector<TrafficGroup>& groups = input.streams.front()->found_groups;
+  std::vector<TrafficRate> rates =
+      remove_separable_rates(groups, load.group_rates.at(SampleSource::kVictim));
+  const TrafficRate rate = rates[index];
+  const double traced_pps = sum_capped_pps(loads, INFINITY);
+  const double client_growth = std::min(find_common_growth(loads), kMaxCrowdGrowth / 2);
+  std::multimap<double, DirectedLink> links_by_growth;
+  for (const auto& [link, link_load] : loads) links_by_growth.emplace(link_load.get_growth(), link);
+  for (const auto& [growth, link] : links_by_growth) {
+    const double removed_pps = traced_pps - sum_capped_pps(loads, growth);
+    rates[index] = rate * (1 - removed_pps / std::max(1.0, rate.pps));
+    if (growth >= kMaxCrowdGrowth ||
+        !is_within_budget(get_budget_fraction(input.capacity, groups, rates, index, client_growth)))
+      return;
+    load.crowded_links.insert({link, groups[index].filter});
+  }
 }
 
 // True if the group's traffic on the link neither has an active rule nor is about to get one.
-bool is_unlimited(const PlanInput& input, const ConfirmedEntry& entry, const TrafficGroup& group,
-                  const LinkTraffic& traffic) {
+bool is_unlimited(const PlanInput& input, const VictimLoad& load, const DirectedLink& link,
+                  const TrafficGroup& group, const LinkTraffic& traffic) {
   if (group.is_proven) return true;
-  for (const auto& [key, lease] : input.leases.find_link_leases(entry.key.link)) {
+  for (const auto& [key, lease] : input.leases.find_link_leases(link)) {
     if (lease.is_held() && contains(key.rule, group.filter)) return is_idle(lease, input.now);
   }
   return !group.is_signature &&
          (group.is_outside_flood || completes_handshakes(traffic) ||
-          traffic.delivered_pps <= input.counts.find_ceiling(entry.key.link, group.filter));
+          load.crowded_links.contains({link, group.filter}) ||
+          traffic.delivered_pps <= input.counts.find_ceiling(link, group.filter));
+}
+
+// Sets `unlimited_rates`, and `needs_rule` of the link loads.
+void measure_unlimited_traffic(const PlanInput& input, VictimLoad& load) {
+  const SampleStream& stream = *input.streams.front();
+  for (const ConfirmedEntry& entry : stream.found.entries) {
+    if (entry.key.kind == EntryKind::kAdjacent) continue;
+    for (size_t index = 0; index < entry.traffic.size(); ++index) {
+      const TrafficGroup& group = stream.found_groups[index];
+      if (entry.traffic[index].sample_count == 0) continue;
+      if (is_unlimited(input, load, entry.key.link, group, entry.traffic[index])) {
+        load.unlimited_rates[group.plain_filter.vector] += get_delivered_rate(entry, index);
+      } else if (const auto loads = load.link_loads.find(group.filter);
+                 loads != load.link_loads.end()) {
+        loads->second[entry.key.link].needs_rule = true;
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -66,25 +145,17 @@ VictimLoad measure_victim_load(const PlanInput& input) {
   const VictimCapacity& capacity = input.capacity;
   const bool has_capacity =
       capacity.packet_rate || capacity.line_rate || !capacity.services.empty();
-  if (has_capacity || input.settings.verdict_policy == wire::VERDICT_POLICY_GATED) {
-    for (const SampleStream* stream : input.streams) {
-      std::vector<TrafficRate>& rates = load.group_rates[stream->source];
-      rates.resize(stream->found_groups.size());
-      for (size_t index = 0; index < std::min(rates.size(), stream->found.totals.size()); ++index)
-        rates[index] = measure_group_load(input, *stream, index);
-    }
+  const bool is_gated = input.settings.verdict_policy == wire::VERDICT_POLICY_GATED;
+  if (has_capacity || is_gated) {
+    for (const SampleStream* stream : input.streams) measure_group_loads(input, *stream, load);
   }
-  if (has_capacity) {
-    const SampleStream& stream = *input.streams.front();
-    for (const ConfirmedEntry& entry : stream.found.entries) {
-      if (entry.key.kind == EntryKind::kAdjacent) continue;
-      for (size_t index = 0; index < entry.traffic.size(); ++index) {
-        const TrafficGroup& group = stream.found_groups[index];
-        if (is_unlimited(input, entry, group, entry.traffic[index]))
-          load.unlimited_rates[group.plain_filter.vector] += get_delivered_rate(entry, index);
-      }
-    }
+  const std::vector<TrafficGroup>& groups = input.streams.front()->found_groups;
+  for (size_t index = 0; is_gated && index < groups.size(); ++index) {
+    const auto loads = load.link_loads.find(groups[index].filter);
+    if (loads != load.link_loads.end() && !groups[index].is_proven)
+      find_crowded_links(input, index, loads->second, load);
   }
+  if (has_capacity) measure_unlimited_traffic(input, load);
   load.limited_peak_pps = input.leases.sum_peak_pps();
   std::set<LimitKey> idle_keys;
   for (const auto& [key, lease] : input.leases.get_leases()) {

@@ -7,15 +7,15 @@ namespace {
 
 // A flow table keeps the answers to a flood for about this long.
 constexpr Duration kAnswerLabelDuration = 500ms;
-// The count of the answers is exact, but a service may send many packets for one request. The
-// answered samples bound the requests, with this margin for their error.
+// The count of the answers is exact, but a service may send many packets for one request, or one
+// for many. The answered samples bound the requests, with this upper margin for their error.
 constexpr double kAnsweredRateMargin = 1.5;
 constexpr double kMinUnansweredRatio = 1.1;
 // Of a ceiling, which is twice the earlier peak.
 constexpr double kMinServedCeilingFraction = 0.6;
 
 struct RequestRates {
-  double answered_pps = 0;
+  LinkTraffic answered;
   // The last two seconds, which contain the one in which the answers were counted.
   std::array<LinkTraffic, 2> seconds;
 };
@@ -29,7 +29,8 @@ RequestRates measure_requests(const WeightedSamples& samples, Vector vector) {
     if (age >= 2s || !matches_vector(packet.input, vector)) continue;
     rates.seconds[age / 1s].add_sample(Handshake::kUnknown, packet.weight_pps, 0);
     if (age < kAnswerLabelDuration && packet.flow == FlowLabel::kAnswered)
-      rates.answered_pps += packet.weight_pps / to_seconds(kAnswerLabelDuration);
+      rates.answered.add_sample(Handshake::kUnknown,
+                                packet.weight_pps / to_seconds(kAnswerLabelDuration), 0);
   }
   return rates;
 }
@@ -45,12 +46,14 @@ void update_service_capacities(const WeightedSamples& samples, const VictimProfi
         kMinServedCeilingFraction * (*profile.normal.ceilings_pps)[vector];
     if (answer_pps <= min_served_pps) continue;
     const RequestRates requests = measure_requests(samples, vector);
-    const bool is_one_per_request = answer_pps <= kAnsweredRateMargin * requests.answered_pps;
-    const double served_pps = is_one_per_request ? answer_pps : requests.answered_pps;
+    const double answered_pps = requests.answered.delivered_pps;
+    const bool is_one_per_request = answer_pps <= kAnsweredRateMargin * answered_pps &&
+                                    answer_pps >= requests.answered.get_rate_pps();
+    const double served_pps = is_one_per_request ? answer_pps : answered_pps;
     if (served_pps <= min_served_pps) continue;
     ServiceCapacity& capacity = capacities[vector];
     if (std::ranges::all_of(requests.seconds, [&](const LinkTraffic& second) {
-          return second.get_rate_pps() > kMinUnansweredRatio * answer_pps;
+          return second.get_rate_pps() > kMinUnansweredRatio * std::max(answer_pps, served_pps);
         })) {
       capacity = {served_pps, true};
     }

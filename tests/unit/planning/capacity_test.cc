@@ -27,6 +27,41 @@ TEST_F(CapacityTest, LinkCapacityIsDividedByTheFloodsPacketSize) {
   EXPECT_NEAR(get_rate_pps({kEdge, kUdp}), 913, 25);
 }
 
+TEST_F(CapacityTest, LinkCapacityDoesNotRaiseTheRuleOfAService) {
+  add_plain_flood();
+  capacity_.line_rate = BitRate{8e6};
+  EXPECT_GT(get_rate_pps({kEdge, kUdp}), 9000);
+  VictimProfile profile;
+  profile.normal.packets.push_back({.input = UdpPacket{}.build_input(), .weight_pps = 300});
+  capacity_.apply_profile(profile, kUdp);
+  EXPECT_EQ(get_rate_pps({kEdge, kUdp}), 250);
+}
+
+TEST_F(CapacityTest, RulesMakeUpForOneThatPassesItsCeiling) {
+  const size_t plain = add_plain_group(2000);
+  add_traffic(kEdge, plain, 20'000, 200);
+  add_traffic(kOtherEdge, plain, 2000, 1800);
+  capacity_.packet_rate = PacketRate{3000};
+  EXPECT_NEAR(get_rate_pps({kEdge, kUdp}) + get_rate_pps({kOtherEdge, kUdp}), 3000, 20);
+}
+
+TEST_F(CapacityTest, TrafficOutsideTheFilterFollowsTheClients) {
+  add_plain_flood();
+  capacity_ = {.line_rate = BitRate{4e6}, .background = TrafficRate::from_packets(1, 80)};
+  capacity_.background.line_bps = 1e6;
+  const double rate_pps = get_rate_pps({kEdge, kUdp});
+  // The clients' rate is now twice their earlier peak, so the background takes 1 Mbit/s more.
+  set_count({kOtherEdge, kUdp}, 200, 200);
+  EXPECT_NEAR(get_rate_pps({kEdge, kUdp}), rate_pps - 1250, 1);
+}
+
+TEST_F(CapacityTest, SignaturePassesAtMostTheCeilingOfItsLink) {
+  const size_t signature = add_signature_group(123, 20'000);
+  stream_.groups[signature].normal_pps = 1500;
+  add_traffic(kEdge, signature, 100'000, 1000);
+  EXPECT_EQ(get_rate_pps({kEdge, get_filter(signature)}), 1500);
+}
+
 TEST_F(CapacityTest, AnswersGiveTheCapacityWithoutASetting) {
   add_plain_flood();
   capacity_.services[wire::VECTOR_UDP] = {.served_pps = 3000, .is_saturated = true};
@@ -65,7 +100,8 @@ TEST_F(CapacityTest, SmallSignatureDoesNotExemptTheRestOfAnOverload) {
                          TrafficRate::from_packets(900'000, 500)};
   for (const double capacity_bps : {10e9, 2e9}) {
     rest.is_outside_flood = true;
-    enable_rate_tests({.line_rate = BitRate{capacity_bps}}, rates, stream_.groups);
+    enable_rate_tests({.line_rate = BitRate{capacity_bps}}, wire::VERDICT_POLICY_STRICT, rates,
+                      stream_.groups);
     EXPECT_EQ(rest.is_outside_flood, capacity_bps == 10e9);
   }
 }
@@ -74,7 +110,7 @@ TEST_F(CapacityTest, SeparableFloodDoesNotExposeACrowd) {
   add_signature_group(123, 200);
   TrafficGroup& crowd = stream_.groups[add_plain_group(200)];
   crowd.is_outside_flood = true;
-  enable_rate_tests({.packet_rate = PacketRate{1000}},
+  enable_rate_tests({.packet_rate = PacketRate{1000}}, wire::VERDICT_POLICY_STRICT,
                     std::array{TrafficRate{.pps = 9000}, TrafficRate{.pps = 700}}, stream_.groups);
   EXPECT_TRUE(crowd.is_outside_flood);
 }
@@ -119,6 +155,10 @@ ServiceCapacities measure_service(int answered_percentage, double answer_pps) {
 TEST(ServiceCapacityTest, IsTheAnswerRateOnceRequestsGoUnanswered) {
   EXPECT_EQ(measure_service(40, 1600).at(wire::VECTOR_UDP).estimate_capacity_pps(), 1600);
   EXPECT_EQ(measure_service(100, 4000).at(wire::VECTOR_UDP).estimate_capacity_pps(), 8000);
+}
+
+TEST(ServiceCapacityTest, OneAnswerForSeveralPacketsOfAFlowIsNoSaturation) {
+  EXPECT_FALSE(measure_service(100, 2800).at(wire::VECTOR_UDP).is_saturated);
 }
 
 TEST(ServiceCapacityTest, IsUnknownIfTheVictimAnswersOnlyItsClients) {

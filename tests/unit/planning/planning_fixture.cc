@@ -101,7 +101,7 @@ PlanInput PlanningTest::get_input() {
   std::set<TrafficFilter> filters{kUdp};
   for (const LimitKey& key : reports_ | std::views::keys) filters.insert(key.rule);
   wire::QueryAnswer answer;
-  for (const DirectedLink& link : {kEdge, kOtherEdge}) {
+  for (const DirectedLink& link : {kEdge, kOtherEdge, kThirdEdge}) {
     wire::LinkResult& link_result = *answer.add_links();
     link_result.set_link(link.id.value);
     wire::DirectionResult& result = *link_result.add_results();

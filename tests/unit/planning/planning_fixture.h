@@ -22,6 +22,7 @@ class PlanningTest : public testing::Test {
   static constexpr Asn kMember{64513};
   const DirectedLink kEdge{kMember, LinkId{"edge"}};
   const DirectedLink kOtherEdge{kMember, LinkId{"other-edge"}};
+  const DirectedLink kThirdEdge{kMember, LinkId{"third-edge"}};
   const TrafficFilter kUdp{*parse_prefix("198.18.0.1"), wire::VECTOR_UDP};
 
   PlanningTest();

@@ -1,0 +1,163 @@
+#include "incident/planning/query_order.h"
+#include "planning_fixture.h"
+
+namespace bifrost {
+namespace {
+
+// Each of three links has an earlier peak of 1,000 pps.
+class CrowdTest : public PlanningTest {
+ protected:
+  static constexpr double kLinkCeilingPps = 2020;
+  static constexpr double kVictimCeilingPps = 6020;
+
+  // Returns the index of the plain group.
+  size_t add_plain_traffic(const std::array<double, 3>& rates_pps) {
+    const size_t plain = add_plain_group(kVictimCeilingPps);
+    for (size_t index = 0; const DirectedLink& link : {kEdge, kOtherEdge, kThirdEdge})
+      add_traffic(link, plain, rates_pps.at(index++), kLinkCeilingPps);
+    return plain;
+  }
+
+  std::set<DirectedLink> list_plain_rules() {
+    std::set<DirectedLink> links;
+    for (const auto& [key, limit] : get_plan().limits) {
+      if (key.rule == kUdp) links.insert(key.link);
+    }
+    return links;
+  }
+};
+
+class GatedCrowdTest : public CrowdTest {
+ protected:
+  GatedCrowdTest() { settings_.verdict_policy = wire::VERDICT_POLICY_GATED; }
+};
+
+TEST_F(GatedCrowdTest, RiseOfAllLinksIsOnlyProposed) {
+  add_plain_traffic({3500, 3700, 3900});
+  EXPECT_EQ(list_plain_rules(), std::set<DirectedLink>());
+  EXPECT_EQ(get_plan().proposals.size(), 3);
+  settings_.verdict_policy = wire::VERDICT_POLICY_STRICT;
+  EXPECT_EQ(list_plain_rules().size(), 3);
+}
+
+TEST_F(GatedCrowdTest, RiseOfAllLinksIsLimitedAboveAKnownCapacity) {
+  add_plain_traffic({3700, 3700, 3700});
+  capacity_.packet_rate = PacketRate{8000};
+  EXPECT_EQ(list_plain_rules().size(), 3);
+}
+
+TEST_F(GatedCrowdTest, TenfoldRiseOfAllLinksIsLimited) {
+  add_plain_traffic({10'000, 10'000, 10'000});
+  EXPECT_EQ(list_plain_rules().size(), 3);
+}
+
+TEST_F(GatedCrowdTest, RiseOfOneLinkIsLimited) {
+  add_plain_traffic({7500, 1000, 1000});
+  EXPECT_EQ(list_plain_rules(), std::set{kEdge});
+}
+
+TEST_F(GatedCrowdTest, CrowdBesideACopyingFloodIsServedFirst) {
+  add_plain_traffic({30'000, 2500, 2500});
+  EXPECT_EQ(list_plain_rules(), std::set{kEdge});
+  capacity_.packet_rate = PacketRate{10'000};
+  EXPECT_EQ(list_plain_rules(), std::set{kEdge});
+  EXPECT_NEAR(get_plan().limits.at({kEdge, kUdp}).limit.rate_pps(), 4000, 1);
+}
+
+// A flood with a signature, and beside it other traffic of four times the victim's earlier peak.
+class CrowdBesideSignatureTest : public CrowdTest {
+ protected:
+  CrowdBesideSignatureTest() {
+    add_signature_group(123, kVictimCeilingPps);
+    stream_.groups[add_plain_traffic({10'000, 1000, 1000})].is_outside_flood = true;
+    add_traffic(kOtherEdge, 0, 50'000, kLinkCeilingPps);
+    add_lease({kOtherEdge, get_filter(0)}, 250);
+    stream_.found.entries[1].traffic[0].delivered_pps = stream_.found.totals[0].delivered_pps = 250;
+    delivered_ = TrafficRate::from_packets(12'250, 62);
+  }
+
+  LimitPlan plan_round() {
+    enable_rate_tests(capacity_, settings_.verdict_policy, kRates, stream_.groups);
+    return get_plan();
+  }
+
+  const std::array<TrafficRate, 2> kRates{{{.pps = 50'000}, {.pps = 12'000}}};
+  const LimitKey kKey{kEdge, kUdp};
+};
+
+TEST_F(CrowdBesideSignatureTest, StrictPolicyKeepsL2AboveTheCapacityAndSaysWhy) {
+  capacity_.packet_rate = PacketRate{9000};
+  const LimitPlan plan = plan_round();
+  EXPECT_FALSE(plan.limits.contains(kKey));
+  EXPECT_EQ(plan.entries.at(kEdge).verdict, wire::VERDICT_UNDECIDED);
+  EXPECT_EQ(plan.entries.at(kEdge).reason, wire::VERDICT_REASON_POSSIBLE_CROWD);
+  EXPECT_EQ(plan.proposals.at(kKey).reason(), wire::PROPOSAL_REASON_POSSIBLE_CROWD);
+  EXPECT_EQ(plan.overload.cause, wire::OVERLOAD_CAUSE_POSSIBLE_CROWD);
+  add_override(kEdge, LinkOverride::MODE_ORDERED);
+  EXPECT_EQ(get_plan().limits.at(kKey).limit.rate_pps(),
+            plan.proposals.at(kKey).limit().rate_pps());
+}
+
+TEST_F(CrowdBesideSignatureTest, QueryOrderLacksThePossibleCrowd) {
+  capacity_.packet_rate = PacketRate{9000};
+  plan_round();
+  WeightedSamples samples{.duration = 1s};
+  samples.add_sample({.input = UdpPacket{.source_port = 5000}.build_input(), .time = now_},
+                     {.weight = 12'000});
+  const wire::LimitRequest request =
+      build_query_order(samples, stream_.groups, kRates, {}, capacity_, settings_.verdict_policy);
+  EXPECT_TRUE(decode_index_set(request.groups(1).samples(), 1)->empty());
+}
+
+TEST_F(CrowdBesideSignatureTest, StrictPolicyLimitsItIfTheOtherFloodHasNoHeaderValue) {
+  capacity_.packet_rate = PacketRate{9000};
+  stream_.groups[1].surplus_pps = 1000;
+  EXPECT_TRUE(plan_round().limits.contains(kKey));
+}
+
+TEST_F(CrowdBesideSignatureTest, GateLimitsItAboveAKnownCapacity) {
+  settings_.verdict_policy = wire::VERDICT_POLICY_GATED;
+  capacity_.packet_rate = PacketRate{9000};
+  EXPECT_TRUE(plan_round().limits.contains(kKey));
+}
+
+TEST_F(CrowdBesideSignatureTest, GateProposesARuleWithoutAKnownCapacity) {
+  settings_.verdict_policy = wire::VERDICT_POLICY_GATED;
+  const LimitPlan plan = plan_round();
+  EXPECT_FALSE(plan.limits.contains(kKey));
+  EXPECT_EQ(plan.proposals.at(kKey).reason(), wire::PROPOSAL_REASON_POSSIBLE_CROWD);
+}
+
+// Half of the clients' handshakes fail, while a flood with a signature fills the victim's link.
+class LostAckTest : public CrowdTest {
+ protected:
+  LostAckTest() {
+    add_signature_group(123, kVictimCeilingPps);
+    TrafficGroup& group = stream_.groups[add_plain_traffic({2500, 2500, 2500})];
+    group.uses_handshakes = true;
+    group.usual_client_pps = 3000;
+    for (ConfirmedEntry& entry : stream_.found.entries) {
+      entry.traffic[1].complete_count = entry.traffic[1].incomplete_count = 50;
+      entry.groups[1].newest_incomplete_time = now_;
+      entry.groups[1].failures = {now_ - 2s, now_};
+    }
+  }
+};
+
+TEST_F(LostAckTest, FailuresOfAllLinksCountOnlyOnceTheyOutlastTheFloodsLimit) {
+  EXPECT_EQ(list_plain_rules().size(), 0);
+  for (ConfirmedEntry& entry : stream_.found.entries) entry.groups[1].failures.start = now_ - 8s;
+  TrackedLease& lease = add_lease({kOtherEdge, get_filter(0)}, 250);
+  lease.state_time = now_ - 1s;
+  EXPECT_EQ(list_plain_rules().size(), 0);
+  lease.state_time = now_ - 5s;
+  EXPECT_EQ(list_plain_rules().size(), 3);
+}
+
+TEST_F(LostAckTest, FailuresOfSomeLinksCountAtOnce) {
+  stream_.found.entries[2].traffic[1].incomplete_count = 0;
+  EXPECT_EQ(list_plain_rules(), (std::set{kEdge, kOtherEdge}));
+}
+
+}  // namespace
+}  // namespace bifrost
