@@ -12,6 +12,7 @@ find_package(tomlplusplus REQUIRED)
 
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(bpf REQUIRED IMPORTED_TARGET libbpf>=1.1)
+pkg_check_modules(fixbuf REQUIRED IMPORTED_TARGET libfixbuf>=2.4 libfixbuf<3)
 pkg_check_modules(mnl REQUIRED IMPORTED_TARGET libmnl)
 pkg_check_modules(nftables REQUIRED IMPORTED_TARGET libnftables)
 pkg_check_modules(nftnl REQUIRED IMPORTED_TARGET libnftnl)

@@ -79,9 +79,9 @@ Result<> SflowListener::add_datagram(const Endpoint& sender, ByteSpan datagram) 
   if (std::ranges::none_of(agents_, [&](const Prefix& agent) { return agent.contains(address); })) {
     return make_error(ErrorCode::kForbidden, "its address is not in sflow.agents");
   }
-  BIFROST_ASSIGN(const std::vector<SflowSample> samples, parse_sflow_datagram(datagram));
+  BIFROST_ASSIGN(const FlowDatagram decoded, parse_sflow_datagram(datagram));
   const bool is_delivery_scheduled = !pending_samples_.empty();
-  for (const SflowSample& sample : samples) {
+  for (const FlowRecord& sample : decoded.records) {
     if (sample.sampling_rate > kMaxUsefulSamplingRate) {
       record_warning(
           "sflow_sampling_rate",
@@ -89,16 +89,16 @@ Result<> SflowListener::add_datagram(const Endpoint& sender, ByteSpan datagram) 
                       "set its sampling rate to {} or less",
                       sender.host, sample.sampling_rate, kMaxUsefulSamplingRate));
     }
-    if (!sample.input) {
-      count_sample(to_string(sample.input.error()));
-      warn_about_header(sender, sample.input.error());
+    if (const auto* reason = std::get_if<SkipReason>(&sample.content)) {
+      count_sample(to_string(*reason));
+      warn_about_header(sender, *reason);
     } else if (pending_samples_.size() == kMaxPendingSampleCount) {
       count_sample("overflow");
       record_warning("sflow_overflow",
                      fmt::format("dropping sFlow samples: {} are pending", kMaxPendingSampleCount));
     } else {
       count_sample("accepted");
-      pending_samples_.push_back({*sample.input, loop_.now()});
+      pending_samples_.push_back({std::get<SampledHeader>(sample.content).input, loop_.now()});
     }
   }
   if (is_delivery_scheduled || pending_samples_.empty()) return {};

@@ -42,20 +42,29 @@ class XdrReader {
   ByteSpan bytes_;
 };
 
-tl::expected<DigestInput, SkipReason> parse_sampled_header(ByteSpan header, uint32_t protocol) {
+FlowRecord::Content parse_header_record(ByteSpan header, uint32_t protocol) {
   const bool is_ip = protocol == kHeaderProtocolIpv4 || protocol == kHeaderProtocolIpv6;
-  if (!is_ip && protocol != kHeaderProtocolEthernet) {
-    return tl::unexpected(SkipReason::kUnsupportedLinkType);
-  }
-  return parse_packet(header, is_ip ? LinkType::kRawIp : LinkType::kEthernet)
-      .map([](const ParsedPacket& packet) { return packet.input; });
+  if (!is_ip && protocol != kHeaderProtocolEthernet) return SkipReason::kUnsupportedLinkType;
+  return parse_sampled_header(header, is_ip ? LinkType::kRawIp : LinkType::kEthernet);
 }
 
-Result<> parse_flow_sample(ByteSpan body, bool is_expanded, std::vector<SflowSample>& samples) {
+// Reads a data source or an interface, which is a type and a value. The compact form has the type
+// in the upper `type_bit_count` bits of one word. Returns 0 unless the value is an ifIndex.
+Result<uint32_t> read_ifindex(XdrReader& reader, bool is_expanded, int type_bit_count) {
+  BIFROST_ASSIGN(const uint32_t first, reader.read_integer());
+  if (!is_expanded) return first >> (32 - type_bit_count) == 0 ? first : 0;
+  BIFROST_ASSIGN(const uint32_t value, reader.read_integer());
+  return first == 0 ? value : 0;
+}
+
+Result<> parse_flow_sample(ByteSpan body, bool is_expanded, std::vector<FlowRecord>& records) {
   XdrReader reader(body);
-  BIFROST_TRY(reader.read_words(is_expanded ? 3 : 2));  // Sequence number and source.
+  BIFROST_TRY(reader.read_words(1));  // Sequence number.
+  BIFROST_ASSIGN(const uint32_t source, read_ifindex(reader, is_expanded, 8));
   BIFROST_ASSIGN(const uint32_t sampling_rate, reader.read_integer());
-  BIFROST_TRY(reader.read_words(is_expanded ? 6 : 4));  // Pool, drops and interfaces.
+  BIFROST_TRY(reader.read_words(2));  // Pool and drops.
+  BIFROST_ASSIGN(const uint32_t input, read_ifindex(reader, is_expanded, 2));
+  BIFROST_ASSIGN(const uint32_t output, read_ifindex(reader, is_expanded, 2));
   BIFROST_ASSIGN(const uint32_t record_count, reader.read_integer());
   for (uint32_t i = 0; i < record_count; ++i) {
     BIFROST_ASSIGN(const uint32_t format, reader.read_integer());
@@ -65,46 +74,43 @@ Result<> parse_flow_sample(ByteSpan body, bool is_expanded, std::vector<SflowSam
     BIFROST_ASSIGN(const uint32_t protocol, record_reader.read_integer());
     BIFROST_TRY(record_reader.read_words(2));  // Frame length and stripped byte count.
     BIFROST_ASSIGN(const ByteSpan header, record_reader.read_opaque());
-    samples.push_back({parse_sampled_header(header, protocol), std::max(sampling_rate, 1U)});
+    records.push_back({parse_header_record(header, protocol), input, std::max(sampling_rate, 1U),
+                       source != 0 && source == output && source != input});
   }
   return {};
 }
 
-Result<> skip_datagram_header(XdrReader& reader) {
+Result<FlowDatagram> read_datagram_header(XdrReader& reader) {
   BIFROST_ASSIGN(const uint32_t version, reader.read_integer());
-  // Their 16-bit version precedes a count or a length that is not 0.
-  const uint32_t export_version = version >> 16;
-  if (export_version == 5 || export_version == 9 || export_version == 10) {
-    return make_input_error(
-        "it is {}, which is not supported; export sFlow version 5 to this port",
-        export_version == 10 ? "IPFIX" : fmt::format("NetFlow version {}", export_version));
-  }
   if (version != kVersion) return make_input_error("sFlow version {} is not supported", version);
   constexpr std::array<size_t, 3> kAddressWordCounts = {0, 1, 4};  // Unknown, IPv4, IPv6.
   BIFROST_ASSIGN(const uint32_t address_type, reader.read_integer());
   if (address_type >= kAddressWordCounts.size()) {
     return make_input_error("sFlow agent address type {} is invalid", address_type);
   }
-  // The sub-agent, sequence number and uptime follow the address.
-  BIFROST_TRY(reader.read_words(kAddressWordCounts[address_type] + 3));
-  return {};
+  BIFROST_TRY(reader.read_words(kAddressWordCounts[address_type]));
+  FlowDatagram datagram;
+  BIFROST_ASSIGN(datagram.domain_id, reader.read_integer());
+  BIFROST_ASSIGN(datagram.sequence_number, reader.read_integer());
+  datagram.next_sequence_number = datagram.sequence_number + 1;
+  BIFROST_TRY(reader.read_words(1));  // Uptime.
+  return datagram;
 }
 
 }  // namespace
 
-Result<std::vector<SflowSample>> parse_sflow_datagram(ByteSpan datagram) {
+Result<FlowDatagram> parse_sflow_datagram(ByteSpan datagram) {
   XdrReader reader(datagram);
-  BIFROST_TRY(skip_datagram_header(reader));
+  BIFROST_ASSIGN(FlowDatagram result, read_datagram_header(reader));
   BIFROST_ASSIGN(const uint32_t sample_count, reader.read_integer());
-  std::vector<SflowSample> samples;
   for (uint32_t i = 0; i < sample_count; ++i) {
     BIFROST_ASSIGN(const uint32_t format, reader.read_integer());
     BIFROST_ASSIGN(const ByteSpan body, reader.read_opaque());
     if (format == kFlowSample || format == kExpandedFlowSample) {
-      BIFROST_TRY(parse_flow_sample(body, format == kExpandedFlowSample, samples));
+      BIFROST_TRY(parse_flow_sample(body, format == kExpandedFlowSample, result.records));
     }
   }
-  return samples;
+  return result;
 }
 
 }  // namespace bifrost

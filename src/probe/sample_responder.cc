@@ -2,7 +2,6 @@
 
 #include "common/protocol_limits.h"
 #include "probe/flow_queries.h"
-#include "profile/profile_encoding.h"
 
 namespace bifrost {
 
@@ -67,7 +66,7 @@ Result<> SampleResponder::handle_request(const wire::SampleRequest& request,
     }
     if (request.max_profile_count() > 0) {
       *response.mutable_profile() =
-          build_profile(filter.destination, direction, request.max_profile_count());
+          profiles_.build_profile(filter.destination, direction, request.max_profile_count());
     }
     if (request.max_verified_source_count() > 0) {
       *response.mutable_verified_sources() =
@@ -158,18 +157,6 @@ Result<wire::SampleResponse> SampleResponder::look_up_flows(const wire::SampleRe
         direction, match_flows(sampler_.get_recorders(), direction, samples, quoted_flows));
   }
   return response;
-}
-
-wire::NormalProfile SampleResponder::build_profile(const Prefix& destination, Direction direction,
-                                                   size_t max_count) {
-  const std::optional<VectorRates> ceilings = find_ceilings(destination, direction);
-  if (!ceilings) return {};
-  ProfileTable& table = profiles_.get_table(direction);
-  wire::NormalProfile profile = encode_profile_packets(
-      table.draw_packets(destination, std::min(max_count, kMaxSamplesPerQuery)));
-  profile.set_learned_ms(to_milliseconds(table.get_learned_time(destination)));
-  profile.mutable_ceilings_pps()->Assign(ceilings->begin(), ceilings->end());
-  return profile;
 }
 
 }  // namespace bifrost

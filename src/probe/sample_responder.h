@@ -36,8 +36,6 @@ class SampleResponder {
                                                  const PeerStatus& manager);
   Result<wire::SampleResponse> look_up_flows(const wire::SampleRequest& request,
                                              const PeerStatus& manager);
-  wire::NormalProfile build_profile(const Prefix& destination, Direction direction,
-                                    size_t max_count);
   std::optional<VectorRates> find_ceilings(const Prefix& destination, Direction direction) const {
     return monitor_.get_ceilings().get_table(direction).find_ceilings(destination);
   }

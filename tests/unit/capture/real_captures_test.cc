@@ -87,8 +87,9 @@ std::vector<DigestInput> extract_inner_packets(const Frame& outer, const std::st
   std::vector<DigestInput> inputs;
   if (boost::contains(protocols, ":sflow")) {
     const ByteSpan udp = parse_packet(outer.bytes, outer.link_type).value().upper_layer;
-    const auto samples = parse_sflow_datagram(udp.subspan(8)).value();
-    for (const SflowSample& sample : samples) inputs.push_back(sample.input.value());
+    const FlowDatagram datagram = parse_sflow_datagram(udp.subspan(8)).value();
+    for (const FlowRecord& record : datagram.records)
+      inputs.push_back(std::get<SampledHeader>(record.content).input);
   }
   for (const auto& [name, type] :
        {std::pair(":erspan", TunnelType::kErspan), std::pair(":vxlan", TunnelType::kVxlan)}) {

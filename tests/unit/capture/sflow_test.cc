@@ -39,10 +39,13 @@ TEST(Sflow, ReturnsEveryHeaderAndRejectsEveryTruncation) {
           is_raw ? 11 : 1, sequence + 1, *rc::gen::arbitrary<bool>());
     }
     const std::string datagram = encode_datagram(sequences.size(), samples, has_ipv6_agent);
-    const auto parsed = parse_sflow_datagram(to_byte_span(datagram)).value();
+    const auto parsed = parse_sflow_datagram(to_byte_span(datagram)).value().records;
     RC_ASSERT(parsed.size() == sequences.size());
     for (size_t index = 0; index < parsed.size(); ++index) {
-      RC_ASSERT(bool(parsed[index].input == build_digest_input(make_syn(sequences[index]))));
+      RC_ASSERT(bool(std::get<SampledHeader>(parsed[index].content).input ==
+                     build_digest_input(make_syn(sequences[index]))));
+      RC_ASSERT(parsed[index].input_ifindex == 5U);
+      RC_ASSERT(!parsed[index].is_egress);
       RC_ASSERT(parsed[index].sampling_rate == sequences[index] + 1U);
     }
     const size_t size = *rc::gen::inRange<size_t>(0, datagram.size());
@@ -55,18 +58,16 @@ TEST(Sflow, GivesAReasonForAnUnusableHeader) {
   const std::string datagram =
       encode_datagram(2, encode_flow_sample(frame.substr(0, 45), 1, 1, false) +
                              encode_flow_sample(frame, 7, 1, false));
-  const auto samples = parse_sflow_datagram(to_byte_span(datagram)).value();
-  EXPECT_EQ(samples.at(0).input.error(), SkipReason::kTruncated);
-  EXPECT_EQ(samples.at(1).input.error(), SkipReason::kUnsupportedLinkType);
+  const auto samples = parse_sflow_datagram(to_byte_span(datagram)).value().records;
+  EXPECT_EQ(std::get<SkipReason>(samples.at(0).content), SkipReason::kTruncated);
+  EXPECT_EQ(std::get<SkipReason>(samples.at(1).content), SkipReason::kUnsupportedLinkType);
 }
 
-TEST(Sflow, NamesNetflowAndIpfix) {
-  for (const auto& [first_word, name] : {std::pair(0x00050001, "it is NetFlow version 5,"),
-                                         {0x00090000, "it is NetFlow version 9,"},
-                                         {0x000a0040, "it is IPFIX,"}}) {
-    const std::string datagram = encode_words({size_t(first_word), 0, 0, 0});
-    EXPECT_TRUE(parse_sflow_datagram(to_byte_span(datagram)).error().message.starts_with(name));
-  }
+TEST(Sflow, MarksASampleOfTheOutputInterface) {
+  std::string sample = encode_flow_sample(build_frame(make_syn(1)), 1, 1, false);
+  sample.replace(12, 4, encode_words({6}));  // The data source.
+  const auto datagram = parse_sflow_datagram(to_byte_span(encode_datagram(1, sample))).value();
+  EXPECT_TRUE(datagram.records.at(0).is_egress);
 }
 
 TEST(Sflow, RejectsOtherVersions) {

@@ -1,0 +1,1 @@
+bifrost_add_module(flow bifrost_evidence bifrost_probe bifrost_roster PkgConfig::fixbuf)

@@ -1,0 +1,153 @@
+#include "flow/flow_store.h"
+
+#include <numeric>
+
+#include "evidence/sample_set.h"
+#include "packet/packet_builder.h"
+
+namespace bifrost {
+namespace {
+
+// An exporter sends its expired flows in bursts.
+constexpr Duration kMinFlowDuration = 2s;
+constexpr double kMaxFlowSamplesPerSecond = 16;
+constexpr double kMaxSamplesPerFlow = 256;
+
+int64_t get_slice_index(TimePoint time) {
+  return time.time_since_epoch() / FlowStore::kSliceDuration;
+}
+
+AddressKey get_sample_destination(const FlowSample& each) {
+  return get_destination_key(each.sample.input);
+}
+
+// The flags of several packets that include ACK are those of a connection, which is mostly ACKs.
+uint8_t select_tcp_flags(const FlowSummary& flow) {
+  const bool is_connection = flow.packet_count > 1 && (flow.tcp_flags & kTcpFlagAck) != 0 &&
+                             flow.tcp_flags != (kTcpFlagRst | kTcpFlagAck);
+  return is_connection ? kTcpFlagAck : flow.tcp_flags;
+}
+
+// What the record does not state is random, so that no signature can depend on it.
+FlowRecord::Content build_synthetic_header(const FlowSummary& flow, SamplingRandom& random) {
+  const auto generate_word = [&] { return uint32_t(random.generate_fraction() * 0x1p32); };
+  const bool has_ports = flow.protocol == kProtocolTcp || flow.protocol == kProtocolUdp;
+  PacketSpec spec{.source = flow.source,
+                  .destination = flow.destination,
+                  .protocol = flow.protocol,
+                  .ttl = uint8_t(generate_word()),
+                  .identification = generate_word(),
+                  // Routers export the later fragments of a packet with both ports 0.
+                  .fragment_offset = has_ports && flow.source_port + flow.destination_port == 0,
+                  .source_port = flow.source_port,
+                  .destination_port = flow.destination_port,
+                  .tcp_sequence = generate_word(),
+                  .tcp_acknowledgment = generate_word(),
+                  .tcp_flags = select_tcp_flags(flow),
+                  .tcp_window = uint16_t(generate_word()),
+                  .payload_prefix = uint64_t{generate_word()} << 32};
+  double payload_size =
+      double(flow.byte_count) / double(flow.packet_count) - double(get_packet_size(spec));
+  if (flow.byte_count % flow.packet_count != 0) payload_size *= 2 * random.generate_fraction();
+  spec.payload_size = uint16_t(std::clamp<double>(payload_size, 0, kMaxPayloadSize));
+  std::array<uint8_t, kMaxBuiltFrameSize> frame;
+  return parse_sampled_header({frame.data(), write_frame(spec, LinkType::kRawIp, frame.data())},
+                              LinkType::kRawIp);
+}
+
+}  // namespace
+
+void FlowStore::add_header(const SampledHeader& header, uint16_t link_index, uint32_t sampling_rate,
+                           TimePoint now) {
+  add_sample({.sample = {header.input, now},
+              .weight = float(sampling_rate),
+              .packet_size = float(header.input.get_packet_size()),
+              .link_index = link_index,
+              .ttl = header.ttl});
+}
+
+void FlowStore::add_flow(const FlowSummary& flow, uint16_t link_index, uint32_t sampling_rate,
+                         TimePoint now) {
+  const double duration_s =
+      to_seconds(std::clamp(flow.duration, kMinFlowDuration, kMaxFlowDuration));
+  const auto packet_count = double(flow.packet_count);
+  // More samples than sampled packets would hide the sampling error.
+  const int count =
+      int(std::min({packet_count, kMaxFlowSamplesPerSecond * duration_s, kMaxSamplesPerFlow}));
+  // A longer flow keeps its rate.
+  const double weight = packet_count * sampling_rate / count * duration_s /
+                        std::max(duration_s, to_seconds(flow.duration));
+  const double phase = random_.generate_fraction();
+  for (int index = 0; index < count; ++index) {
+    const FlowRecord::Content content = build_synthetic_header(flow, random_);
+    const auto* header = std::get_if<SampledHeader>(&content);
+    if (header == nullptr) return;
+    add_sample(
+        {.sample = {header->input, now + from_seconds(duration_s * (index + phase) / count)},
+         .weight = float(std::max(1.0, weight)),
+         .packet_size = float(std::min<double>(double(flow.byte_count) / packet_count, UINT16_MAX)),
+         .link_index = link_index,
+         .ttl = header->ttl,
+         .is_synthetic = true});
+  }
+}
+
+void FlowStore::add_sample(FlowSample sample) {
+  Slice& slice = slices_[get_slice_index(sample.sample.time)];
+  sample.rank = float(random_.generate_fraction());
+  if (sample.weight / sample.rank < slice.thinned_weight) return;
+  slice.samples.push_back(sample);
+  slice.is_sorted = false;
+  if (slice.samples.size() == kMaxSliceSampleCount) thin_slice(slice);
+}
+
+// Priority sampling, which keeps every subset's sum of weights unbiased.
+void FlowStore::thin_slice(Slice& slice) {
+  const auto get_priority = [](const FlowSample& each) { return each.weight / each.rank; };
+  const auto first_removed = slice.samples.begin() + kMaxSliceSampleCount * 3 / 4;
+  std::ranges::nth_element(slice.samples, first_removed, std::greater(), get_priority);
+  slice.thinned_weight = std::max(slice.thinned_weight, get_priority(*first_removed));
+  slice.samples.erase(first_removed, slice.samples.end());
+}
+
+void FlowStore::remove_samples_before(TimePoint time) {
+  slices_.erase(slices_.begin(), slices_.lower_bound(get_slice_index(time)));
+}
+
+std::vector<FlowSample> FlowStore::select_samples(const AddressRange& destinations, TimePoint start,
+                                                  TimePoint end, size_t max_count_per_slice) {
+  std::vector<FlowSample> selected;
+  for (auto element = slices_.lower_bound(get_slice_index(start));
+       element != slices_.end() && element->first <= get_slice_index(end); ++element) {
+    Slice& slice = element->second;
+    if (!std::exchange(slice.is_sorted, true))
+      std::ranges::sort(slice.samples, {}, get_sample_destination);
+    const std::span<const FlowSample> samples(
+        std::ranges::lower_bound(slice.samples, destinations.first, {}, get_sample_destination),
+        std::ranges::upper_bound(slice.samples, destinations.last, {}, get_sample_destination));
+    std::vector<uint16_t> indexes(samples.size());
+    std::iota(indexes.begin(), indexes.end(), 0);
+    indexes = select_evenly(indexes, max_count_per_slice);
+    for (const uint16_t index : indexes) {
+      if (samples[index].sample.time <= start || samples[index].sample.time > end) continue;
+      FlowSample& copy = selected.emplace_back(samples[index]);
+      if (copy.weight < slice.thinned_weight) {
+        copy.rank *= slice.thinned_weight / copy.weight;
+        copy.weight = slice.thinned_weight;
+      }
+      copy.weight *= float(samples.size()) / float(indexes.size());
+    }
+  }
+  return selected;
+}
+
+double FlowStore::get_thinned_weight(TimePoint start, TimePoint end) const {
+  float weight = 0;
+  for (auto slice = slices_.lower_bound(get_slice_index(start));
+       slice != slices_.end() && slice->first <= get_slice_index(end); ++slice) {
+    weight = std::max(weight, slice->second.thinned_weight);
+  }
+  return weight;
+}
+
+}  // namespace bifrost
