@@ -209,8 +209,13 @@ std::string describe_link(const Json& resource) {
 std::string describe_evidence(const Json& resource) {
   const uint64_t match_count = resource.at("match_count");
   const Json& bound = resource.at("false_match_bound");
-  if (match_count == 0 || !bound.is_number()) return "-";
-  return fmt::format("{} matches, p <= {:.0e}", match_count, std::max(bound.get<double>(), 1e-300));
+  const std::string grade = resource.value("evidence_grade", "");
+  if (match_count == 0 || !bound.is_number()) return grade.empty() ? "-" : grade;
+  // A sampled link's own member counts its samples, and claims no bound.
+  const std::string evidence = bound == 1 ? fmt::format("{} samples", match_count)
+                                          : fmt::format("{} matches, p <= {:.0e}", match_count,
+                                                        std::max(bound.get<double>(), 1e-300));
+  return grade.empty() ? evidence : grade + ": " + evidence;
 }
 
 std::string describe_override(const Json& choice) {

@@ -42,6 +42,9 @@ void LeaseSampler::sample_new_leases() {
 }
 
 void LeaseSampler::sample_lease(const wire::LeaseStatus& lease) {
+  const std::vector<Link>& links = manager_.get_probes().get_links();
+  const auto link = std::ranges::find(links, LinkId{lease.limit().link()}, &Link::id);
+  if (link != links.end() && link->is_sampled) return;
   wire::SampleRequest request;
   *request.mutable_filter() = lease.limit().filter();
   request.set_direction(lease.limit().direction());

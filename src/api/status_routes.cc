@@ -34,6 +34,18 @@ Json convert_probe(const ProbeView& probe) {
   return json;
 }
 
+Json list_sampled_links(const ProbeClient& probes) {
+  Json links = Json::array();
+  const FlowSource* flows = probes.get_flow_source();
+  for (const Link& link : probes.get_links()) {
+    if (!link.is_sampled) continue;
+    links.push_back({{"link", link.id.value},
+                     {"kind", to_string(link.kind)},
+                     {"receiving", flows != nullptr && flows->is_receiving(link.id)}});
+  }
+  return links;
+}
+
 Json convert_enforcer(const EnforcerView& enforcer) {
   std::vector<std::string> warnings = enforcer.warnings;
   if (enforcer.is_connected && enforcer.may_lack_decisions) {
@@ -162,6 +174,7 @@ Result<> get_status(Manager& manager, const ApiCall& call) {
       {"neighbors", Json::array()},
       {"replicas", Json::array()},
       {"probes", convert_all(manager.get_probes().get_probes(), convert_probe)},
+      {"sampled_links", list_sampled_links(manager.get_probes())},
       {"has_unprobed_edge_links",
        std::ranges::any_of(manager.get_probes().get_links(),
                            [](const Link& link) { return link.is_edge() && !link.probe; })},

@@ -42,6 +42,8 @@ std::string explain_verdict(const wire::IncidentFindings::Entry& entry) {
     case wire::VERDICT_REASON_WITHIN_BUDGET:
       return fmt::format("Its {} looks like a flood, but the destination is within its budget.",
                          rate);
+    case wire::VERDICT_REASON_SUSPECT:
+      return fmt::format("Its {} looks like a flood, but only flow export shows it.", rate);
     case wire::VERDICT_REASON_POSSIBLE_CROWD:
       return fmt::format("Its {} exceeds {}, but a crowd would look the same.", rate, ceiling);
     default:
@@ -55,6 +57,8 @@ std::string explain_proposal(const wire::IncidentFindings::Proposal& proposal) {
       return "The destination is within its budget.";
     case wire::PROPOSAL_REASON_POSSIBLE_CROWD:
       return "The traffic may be a crowd of clients.";
+    case wire::PROPOSAL_REASON_SUSPECT:
+      return "No digest confirms the link's flow export.";
     case wire::PROPOSAL_REASON_HARMFUL:
       return "The rule is estimated to lose more legitimate traffic than it saves.";
     case wire::PROPOSAL_REASON_MANUAL_MODE:

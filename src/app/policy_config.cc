@@ -15,10 +15,11 @@ wire::PolicyMode read_mode(const TomlTable& table) {
 
 RequesterPolicy read_requester_policy(const TomlTable& table, RequesterPolicy policy) {
   if (table.contains("mode")) policy.mode = read_mode(table);
-  if (table.contains("shared_prefix_mode")) {
-    const bool is_manual =
-        table.get_choice("shared_prefix_mode", {"automatic", "manual"}) == "manual";
-    policy.shared_prefix_mode = is_manual ? wire::POLICY_MODE_MANUAL : wire::POLICY_MODE_AUTOMATIC;
+  for (const auto& [key, mode] : {std::pair("shared_prefix_mode", &policy.shared_prefix_mode),
+                                  {"sampled_link_mode", &policy.sampled_link_mode}}) {
+    if (!table.contains(key)) continue;
+    const bool is_manual = table.get_choice(key, {"automatic", "manual"}) == "manual";
+    *mode = is_manual ? wire::POLICY_MODE_MANUAL : wire::POLICY_MODE_AUTOMATIC;
   }
   policy.min_rate.pps =
       table.get_number("min_rate_pps", kMinRuleRate.pps, kMaxRuleRate.pps, policy.min_rate.pps);

@@ -115,6 +115,9 @@ Result<std::vector<Diagnosis>> run_checks(ApiClient& client, const std::string& 
   }
   std::vector<Diagnosis> results = diagnose_connections(connections, status.at("unix_s"));
   std::ranges::move(diagnose_status(status), std::back_inserter(results));
+  // Only a probe gives a packet that a trace can follow.
+  if (status.at("probes").empty() && !status.value("sampled_links", Json::array()).empty())
+    return results;
   std::ranges::move(run_test_trace(client, status.at("asn"), destinations),
                     std::back_inserter(results));
   return results;
@@ -144,7 +147,9 @@ std::vector<Diagnosis> diagnose_connections(const Json& response, double now_uni
 std::vector<Diagnosis> diagnose_status(const Json& status) {
   std::vector<Diagnosis> results;
   Check probes("probes", results);
-  if (status.at("probes").empty()) probes.report(Severity::kWarning, "no link has a probe");
+  const Json sampled_links = status.value("sampled_links", Json::array());
+  if (status.at("probes").empty() && sampled_links.empty())
+    probes.report(Severity::kWarning, "no link has a probe or an exporter");
   for (const Json& probe : status.at("probes")) {
     for (const auto& [field, severity] : kProblemFields) {
       for (const std::string& problem : probe.value(field, std::vector<std::string>())) {
@@ -156,6 +161,15 @@ std::vector<Diagnosis> diagnose_status(const Json& status) {
                   get_text(probe, "link"));
   }
   probes.report(Severity::kOk, "all {} are recording", status.at("probes").size());
+
+  Check flows("flows", results);
+  for (const Json& link : sampled_links) {
+    if (link.at("receiving")) continue;
+    flows.report(Severity::kError, "the exporter of link {} sends nothing usable to this manager",
+                 get_text(link, "link"));
+  }
+  if (!sampled_links.empty())
+    flows.report(Severity::kOk, "the exporters of all {} links are sending", sampled_links.size());
 
   for (const auto& [field, severity] : kProblemFields) {
     for (const std::string& problem : status.value(field, std::vector<std::string>())) {

@@ -53,6 +53,14 @@ Section describe_probes(const Json& probes) {
   return section;
 }
 
+Section describe_sampled_links(const Json& links) {
+  Section section{.title = "Sampled links", .column_names = {"Link", "Kind", "Exporter"}};
+  for (const Json& link : links)
+    section.rows.push_back(
+        {link.at("link"), link.at("kind"), link.at("receiving") ? "sending" : "SILENT"});
+  return section;
+}
+
 Section describe_enforcers(const Json& enforcers) {
   Section section{.title = "Enforcers", .column_names = {"Name", "State", "Rules"}};
   for (const Json& enforcer : enforcers) {
@@ -190,6 +198,7 @@ Document describe_status(const Json& response) {
                                                  response.at("member_count").dump())},
                           {"Prefixes", fmt::to_string(fmt::join(prefixes, ", "))}}},
           describe_probes(response.at("probes")),
+          describe_sampled_links(response.value("sampled_links", Json::array())),
           describe_enforcers(response.at("enforcers")),
           describe_peer_managers(response),
           describe_disconnections(response),

@@ -5,12 +5,14 @@
 
 #include "evidence/evidence_window.h"
 #include "evidence/false_match_bound.h"
+#include "proto/incident.pb.h"
 
 namespace bifrost {
 
 struct Confirmation {
   uint32_t match_count = 0;
   double false_match_bound = 1;
+  wire::EvidenceGrade grade = wire::EVIDENCE_GRADE_DIGEST;
 };
 
 class LinkConfirmer {

@@ -68,6 +68,22 @@ Result<wire::SampleBatch> select_unseen_samples(
   return unseen;
 }
 
+// The order's samples are the link's own headers, so they prove nothing here. The member can check
+// only that its exporter has sampled enough packets of the rule, and claims no bound for that.
+tl::expected<Lease, wire::LeaseStatus> check_sampled_link(Lease lease, const Link& link,
+                                                          const EvidenceTest& test,
+                                                          FlowSource& flows) {
+  const Result<uint32_t> count =
+      flows.count_samples(link.id, lease.match.filter, lease.requester == link.owner_asn);
+  if (!count) return refuse_lease(lease, count.error());
+  lease.evidence = {*count, test.min_match_count};
+  if (*count >= test.min_match_count) return lease;
+  return refuse_lease(
+      lease, wire::REFUSAL_INSUFFICIENT_EVIDENCE,
+      fmt::format("the link's exporter has sampled {} such packets, but {} are required", *count,
+                  test.min_match_count));
+}
+
 }  // namespace
 
 // The key has no incident id, because the requester chooses that. Both buckets are empty at the
@@ -105,6 +121,10 @@ void EvidenceChecker::check_evidence(const Lease& lease, const wire::SampleBatch
     return on_done(refuse_lease(lease, wire::REFUSAL_BUSY,
                                 "the requester has used its evidence evaluations for this link"));
   }
+
+  const auto link = std::ranges::find(probes_.get_links(), lease.match.link, &Link::id);
+  if (link != probes_.get_links().end() && link->is_sampled && probes_.get_flow_source() != nullptr)
+    return on_done(check_sampled_link(lease, *link, *test, *probes_.get_flow_source()));
 
   wire::EvidenceRequest request;
   *request.mutable_reference() = to_wire(reference);

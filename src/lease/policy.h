@@ -25,6 +25,8 @@ struct RequesterPolicy {
   bool share_samples = true;
   // Replaces the automatic mode for a shared destination. A configuration's default is manual.
   wire::PolicyMode shared_prefix_mode = wire::POLICY_MODE_AUTOMATIC;
+  // Replaces it on a sampled link, where the member cannot repeat the requester's evidence test.
+  wire::PolicyMode sampled_link_mode = wire::POLICY_MODE_MANUAL;
 };
 
 struct Policy {

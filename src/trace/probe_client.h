@@ -8,6 +8,7 @@
 #include "common/result.h"
 #include "common/transport.h"
 #include "proto/probe.pb.h"
+#include "trace/flow_source.h"
 
 namespace bifrost {
 
@@ -31,6 +32,13 @@ class ProbeClient {
                                Callback<wire::SampleResponse> on_done) = 0;
   virtual void request_evidence(const LinkId& link, wire::EvidenceRequest request, Duration timeout,
                                 Callback<wire::EvidenceResponse> on_done) = 0;
+
+  // Answers for the links with Link::is_sampled. Null if the member has none.
+  FlowSource* get_flow_source() const { return flow_source_; }
+  void set_flow_source(FlowSource* source) { flow_source_ = source; }
+
+ private:
+  FlowSource* flow_source_ = nullptr;
 };
 
 }  // namespace bifrost

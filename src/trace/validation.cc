@@ -9,6 +9,7 @@
 #include "common/protocol_limits.h"
 #include "packet/sample_batch.h"
 #include "packet/traffic_filter.h"
+#include "trace/flow_source.h"
 
 namespace bifrost {
 namespace {
@@ -119,6 +120,18 @@ Result<> validate_link_result(const wire::LinkResult& link, size_t sample_count)
   return {};
 }
 
+Result<> validate_flow_link(const wire::FlowLinkResult& link) {
+  BIFROST_TRY(validate_name(link.link()));
+  BIFROST_ASSIGN(const SampleBatchView headers, SampleBatchView::create(link.headers()));
+  if (headers.size() > kMaxHeaderCountPerLink || link.ttls().size() != headers.size() ||
+      link.rates_size() > kMaxFurtherFilterCount + 1) {
+    return make_input_error("link {} has {} headers, {} TTLs and {} rates", link.link(),
+                            headers.size(), link.ttls().size(), link.rates_size());
+  }
+  for (const wire::RateReport& rates : link.rates()) BIFROST_TRY(validate_rates(rates));
+  return {};
+}
+
 }  // namespace
 
 Result<std::vector<TrafficFilter>> decode_watched_filters(const wire::Watch& watch) {
@@ -190,6 +203,15 @@ Result<> validate_query_answer(const wire::QueryAnswer& answer, size_t sample_co
     if (!link_names.insert(link.link()).second) {
       return make_input_error("link {} is repeated", link.link());
     }
+  }
+  if (std::cmp_greater(answer.flow_links_size(), kMaxFlowLinkCount)) {
+    return make_input_error("{} sampled links exceed the limit of {}", answer.flow_links_size(),
+                            kMaxFlowLinkCount);
+  }
+  for (const wire::FlowLinkResult& link : answer.flow_links()) {
+    BIFROST_TRY(validate_flow_link(link));
+    if (!link_names.insert(link.link()).second)
+      return make_input_error("link {} is repeated", link.link());
   }
   return {};
 }

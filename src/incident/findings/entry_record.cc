@@ -37,6 +37,7 @@ EntryMessage encode_entry(const DirectedLink& link, const EntryVerdict& entry) {
   set_link(link, entry.confirmation, message);
   message.set_boundary_asn(entry.upstream_asn.value);
   message.set_verdict(entry.verdict);
+  message.set_evidence_grade(entry.confirmation.grade);
   message.set_reason(entry.reason);
   if (entry.ceiling_pps) message.set_ceiling_pps(*entry.ceiling_pps);
   message.set_suspect_count(entry.suspect_count);
@@ -48,7 +49,8 @@ EntryMessage encode_entry(const DirectedLink& link, const EntryVerdict& entry) {
 EntryVerdict decode_named_entry(const EntryMessage& message, EntryKind kind) {
   const bool has_verdict = message.verdict() == wire::VERDICT_FLOOD;
   return {.kind = kind,
-          .confirmation = {message.match_count(), message.false_match_bound()},
+          .confirmation = {message.match_count(), message.false_match_bound(),
+                           message.evidence_grade()},
           .verdict = wire::VERDICT_FLOOD,
           .reason = has_verdict ? message.reason() : wire::VERDICT_REASON_LIMIT_EXCEEDED,
           .ceiling_pps =
@@ -273,7 +275,11 @@ void EntryRecord::record_rates(const SampleStream& stream, const RoundOutcome& o
     double total_pps = 0;
     for (const auto& [link, entry] : entries_) {
       const std::optional<LinkCount> count = find_count(link);
-      if (!count) continue;
+      // The victim's samples already have a sampled link's packets, as untraced ones.
+      const bool is_untraced =
+          entry.confirmation.grade != wire::EVIDENCE_GRADE_DIGEST &&
+          !(limit_states_.contains(link) && limit_states_.at(link) == wire::LIMIT_STATE_LIMITED);
+      if (!count || is_untraced) continue;
       counted_pps[link] = count->offered_pps;
       if (entry.kind != EntryKind::kReentry) total_pps += count->offered_pps;
     }
@@ -298,7 +304,10 @@ void EntryRecord::add_missing_rates(const SampleStream& stream, const RoundOutco
                                     const CountFinder& find_count, double flood_pps) {
   for (const ConfirmedEntry& entry : stream.found.entries) {
     const DirectedLink& link = entry.key.link;
-    if (entry.key.kind == EntryKind::kAdjacent || !entries_.contains(link)) continue;
+    if (entry.key.kind == EntryKind::kAdjacent || !entries_.contains(link) ||
+        entry.confirmation.grade != wire::EVIDENCE_GRADE_DIGEST) {
+      continue;
+    }
     const double first_entry_fraction =
         entry.key.kind == EntryKind::kBoundary ? 0 : 1 - entry.reentry_fraction;
     const std::optional<LinkCount> count = find_count(link);

@@ -45,6 +45,13 @@ std::map<TrafficFilter, LinkCount> decode_counts(std::span<const TrafficFilter> 
   return counts;
 }
 
+LinkObservation decode_flow_link(Asn asn, const wire::FlowLinkResult& result) {
+  LinkObservation link{.link = {asn, LinkId{result.link()}}};
+  link.rates.assign(result.rates().begin(), result.rates().end());
+  if (!result.peers().empty()) link.peers = std::make_shared<Peers>(sanitize_peers(result.peers()));
+  return link;
+}
+
 void keep_recent_peaks(const std::map<TrafficFilter, LinkCount>& previous_counts,
                        std::map<TrafficFilter, LinkCount>& counts) {
   for (auto& [filter, count] : counts) {
@@ -85,16 +92,21 @@ void LinkCounts::record_outcome(const RoundOutcome& outcome) {
           member.ack_rule_rates_pps[member.rules.back()] = lease.limit().rate_pps();
       }
     }
-    for (const LinkObservation& link : outcome.result->find_member(asn)->links) {
+    const auto record_link = [&](const LinkObservation& link) {
       auto& counts = member.links[link.link] = decode_counts(*outcome.filters, link.rates, time);
       for (LinkCount& count : counts | std::views::values) count.peers = link.peers;
       if (const auto previous = previous_links.find(link.link); previous != previous_links.end())
         keep_recent_peaks(previous->second, counts);
-      if (!has_capacity_for(ceilings_pps_, link.link)) continue;
+      if (!has_capacity_for(ceilings_pps_, link.link)) return;
       for (const auto& [filter, count] : counts) {
         if (count.ceiling_pps)
           ceilings_pps_[link.link][{filter.destination, filter.vector}] = *count.ceiling_pps;
       }
+    };
+    std::ranges::for_each(outcome.result->find_member(asn)->links, record_link);
+    if (const auto results = outcome.flow_links.find(asn); results != outcome.flow_links.end()) {
+      for (const wire::FlowLinkResult& result : results->second)
+        record_link(decode_flow_link(asn, result));
     }
     // A member omits a link that has been idle for a few seconds, but its earlier peaks still hold.
     for (auto& [link, counts] : previous_links) {

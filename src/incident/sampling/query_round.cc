@@ -16,10 +16,14 @@ constexpr Duration kMaxHopRoundTrip = 500ms;
 // Answers that arrive after an evaluation are collected for up to this long.
 constexpr Duration kMaxUpdateDelay = 500ms;
 
+// A status query has no samples, and asks for none.
+bool is_sampling_round(const RoundRequest& request) {
+  return request.is_alliance_wide || request.resumed_round;
+}
+
 // A large alliance is surveyed first, which takes a second pass over the delegation tree.
 Duration get_survey_allowance(const RoundRequest& request) {
-  const bool has_samples = request.is_alliance_wide || request.resumed_round;
-  return has_samples && request.members.size() >= kMinSurveyMemberCount ? 1s : 0s;
+  return is_sampling_round(request) && request.members.size() >= kMinSurveyMemberCount ? 1s : 0s;
 }
 
 // A burst of first rounds can exceed a large alliance's CPU before any round has shown that it is
@@ -51,6 +55,7 @@ class QueryRound {
             .result = std::move(result)},
         on_outcome_(std::move(on_outcome)) {
     outcome_.start_time = outcome_.last_answer_time = outcome_.query_time;
+    outcome_.has_headers = is_sampling_round(request);
     for (const Asn asn : request.silent_members) awaited_members_.erase(asn);
     if (request.resumed_round) resume_round(*request.resumed_round);
     if (!request.is_alliance_wide && !awaited_members_.empty()) schedule_first_outcome();
@@ -160,6 +165,7 @@ class QueryRound {
                         member_count_ >= kMinSurveyMemberCount &&
                         awaited_members_.size() > member_count_ / 2;
     outcome_.reports.clear();
+    outcome_.flow_links.clear();
     for (auto& [responder, answer] : std::exchange(answers_, {})) {
       if (const Result<> added = add_charged_answer(responder, answer); !added) {
         static FaultCounter refusals("answers_over_budget_total",
@@ -171,6 +177,8 @@ class QueryRound {
       }
       tracker_.add_answer(responder, answer, start_wall_time_);
       outcome_.reports[responder] = std::move(*answer.mutable_enforcement());
+      if (!answer.flow_links().empty())
+        outcome_.flow_links[responder] = std::move(*answer.mutable_flow_links());
     }
     UnreachedTracker tracker = tracker_;
     for (const Asn asn : pending_members_) tracker.add_failures({{.asn = asn}});
@@ -215,6 +223,7 @@ void run_query_round(EventLoop& loop, Requester& requester, RoundRequest request
   for (const TrafficFilter& filter : std::span(request.filters).subspan(1)) {
     *query.mutable_watch()->add_further_filters() = encode_watched_filter(filter);
   }
+  query.set_requests_headers(is_sampling_round(request));
   if (request.limit_request) *query.mutable_limit_request() = std::move(*request.limit_request);
   RequestOptions options{.reference = {now}};
   if (!request.is_alliance_wide) {

@@ -24,7 +24,10 @@ struct RoundOutcome {
   std::shared_ptr<const std::vector<TrafficFilter>> filters;  // As in the request.
   std::shared_ptr<RoundResult> result;
   std::map<Asn, wire::EnforcementReport> reports;  // Of the answers since the previous outcome.
-  std::vector<UnreachedMember> unreached;          // Includes the overdue members.
+  // Of the same answers. A member without results has no element.
+  std::map<Asn, google::protobuf::RepeatedPtrField<wire::FlowLinkResult>> flow_links;
+  bool has_headers = false;                // The query asked the sampled links for theirs.
+  std::vector<UnreachedMember> unreached;  // Includes the overdue members.
   // Members that have a route but timed out or were busy. Empty unless `is_final`.
   std::set<Asn> late_members;
   // A quarter of the responses were late or busy. A dead member does not respond at all.

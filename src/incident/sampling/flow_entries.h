@@ -1,0 +1,38 @@
+// Turns what sampled links have reported into entries of the victim's stream, so that they get
+// verdicts, limits and renewals as the entries with digests do.
+#pragma once
+
+#include "evidence/entries.h"
+#include "incident/sampling/label_weights.h"
+
+namespace bifrost {
+
+// One lookup of sampled links' headers in the digests of the victim's member.
+struct HeaderLookup {
+  explicit HeaderLookup(std::shared_ptr<const RoundResult> result);
+
+  EvidenceWindow window;  // Has that one round.
+  LinkConfirmer confirmer;
+};
+
+struct FlowLinkEvidence {
+  DirectedLink link;
+  TimePoint query_time;
+  Confirmation confirmation;
+  // With EVIDENCE_GRADE_SAMPLED, only those that `victim_link` matched. The weights are the rates
+  // that reached the victim, and 0 where that is unknown.
+  WeightedSamples headers;
+  bool is_synthetic = false;
+  // The rest is set with EVIDENCE_GRADE_SAMPLED.
+  std::shared_ptr<const HeaderLookup> lookup;
+  DirectedLink victim_link;
+  std::vector<uint64_t> input_hashes;  // One per header.
+};
+
+void add_flow_entries(std::span<const FlowLinkEvidence> links, std::span<const TrafficGroup> groups,
+                      FoundEntries& found, LinkLabelWeights& label_weights);
+
+// A lookup asks at most this many of the victim's links.
+inline constexpr size_t kMaxConfirmingLinkCount = 4;
+
+}  // namespace bifrost
