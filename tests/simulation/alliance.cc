@@ -32,7 +32,12 @@ Alliance::Alliance(World& world) : world_(world) {
   }
   roster_ = make_test_roster(std::move(members));
   for (auto& [node, host] : hosts_) {
-    start_process(host);
+    // The checker counts a probe's first recorded seconds from the start of the warm-up.
+    if (node.role == Role::kProbe) {
+      world.run_at(-world.scenario.warm_up_s, [this, &probe = host] { start_process(probe); });
+    } else {
+      start_process(host);
+    }
     for (auto& [peer, peer_host] : hosts_) {
       if (!is_dialed(node, peer)) continue;
       dialed_pairs_.push_back(

@@ -101,11 +101,25 @@ std::optional<PeerStatus> ProcessTransport::get_peer_status(const NodeId& peer) 
 }
 
 bool ProcessTransport::is_operational() const {
-  return !loop_.is_paused() && !is_partitioned();
+  return (!loop_.is_paused() || loop_.has_run_within(loop_.get_scheduling_delay())) &&
+         !is_partitioned();
+}
+
+// Each side of a handshake sends two flights, and a slow process needs a time slice for each.
+bool ProcessTransport::advance_handshake(const ProcessTransport& peer) {
+  const Duration duration = 2 * (loop_.get_scheduling_delay() + peer.loop_.get_scheduling_delay());
+  const TimePoint end_time =
+      handshake_end_times_.try_emplace(peer.get_local_node(), loop_.now() + duration).first->second;
+  if ((loop_.is_paused() || peer.loop_.is_paused()) && loop_.now() < end_time) return false;
+  handshake_end_times_.erase(peer.get_local_node());
+  return true;
 }
 
 void ProcessTransport::dial_peer(ProcessTransport& peer, Duration round_trip) {
-  if (!is_operational() || !peer.is_operational()) return;
+  if (!is_operational() || !peer.is_operational()) {
+    handshake_end_times_.erase(peer.get_local_node());
+    return;
+  }
   if (const auto entry = ends_.find(peer.get_local_node()); entry != ends_.end()) {
     // A host that has lost the connection answers the next heartbeat with a TCP reset.
     const auto& [connection, index] = entry->second;
@@ -115,6 +129,7 @@ void ProcessTransport::dial_peer(ProcessTransport& peer, Duration round_trip) {
     if (loop_.now() < reset_time) return;
     close_end(peer.get_local_node());
   }
+  if (!advance_handshake(peer)) return;
   const auto make_side = [&](ProcessTransport& local, const ProcessTransport& remote) {
     const Duration error = round_trip / 2;
     const std::string path = fmt::format("{} {}", remote.get_local_node(), local.get_local_node());
@@ -138,7 +153,7 @@ void ProcessTransport::dial_peer(ProcessTransport& peer, Duration round_trip) {
 void ProcessTransport::open_end(const NodeId& peer, const End& end) {
   if (ends_.contains(peer)) close_end(peer);
   ends_[peer] = end;
-  dispatch_connection_change(peer, true);
+  report_connection_change(peer, true);
 }
 
 void ProcessTransport::close_end(const NodeId& peer) {
@@ -146,7 +161,13 @@ void ProcessTransport::close_end(const NodeId& peer) {
   const End& end = entry.mapped();
   transmit(end, nullptr);
   end.connection->sides[end.index].transport = nullptr;
-  dispatch_connection_change(peer, false);
+  report_connection_change(peer, false);
+}
+
+void ProcessTransport::report_connection_change(const NodeId& peer, bool is_connected) {
+  if (!loop_.is_paused()) return dispatch_connection_change(peer, is_connected);
+  loop_.deliver_input(
+      [this, peer, is_connected] { dispatch_connection_change(peer, is_connected); });
 }
 
 void ProcessTransport::advance_time(Duration elapsed) {

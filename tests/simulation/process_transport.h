@@ -47,7 +47,12 @@ class ProcessTransport final : public Transport {
   };
 
   bool is_partitioned() const { return partitions_.inbound != 0 || partitions_.outbound != 0; }
+  // A slow process is operational between its time slices too.
   bool is_operational() const;
+  // Returns true once the handshake with `peer` is complete.
+  bool advance_handshake(const ProcessTransport& peer);
+  // A paused process learns of the change when it resumes.
+  void report_connection_change(const NodeId& peer, bool is_connected);
   void open_end(const NodeId& peer, const End& end);
   void close_end(const NodeId& peer);
   // A null `message` closes the connection.
@@ -58,6 +63,7 @@ class ProcessTransport final : public Transport {
   ProcessLoop& loop_;
   const PartitionCounts& partitions_;
   std::map<NodeId, End> ends_;
+  std::map<NodeId, TimePoint> handshake_end_times_;
 };
 
 }  // namespace bifrost::simulation
