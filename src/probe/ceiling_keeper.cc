@@ -79,8 +79,14 @@ void CeilingKeeper::learn_legacy_rates() {
   restart_learning_if_old(legacy_rates_.write_time_ms, legacy_rates_.write_unix_ms);
 }
 
-void CeilingKeeper::set_watched_filters(std::span<const TrafficFilter> filters) {
-  for (CeilingTable& table : tables_) table.set_watched_filters(filters);
+void CeilingKeeper::set_watched_filters(std::span<const TrafficFilter> filters,
+                                        std::span<const TrafficFilter> frozen_filters) {
+  std::vector<AddressRange> ranges;
+  ranges.reserve(filters.size());
+  for (const TrafficFilter& filter : filters)
+    ranges.push_back(to_address_range(filter.destination));
+  watched_ranges_ = RangeSet(std::move(ranges));
+  for (CeilingTable& table : tables_) table.set_watched_filters(frozen_filters);
 }
 
 std::vector<RecordedSecond> CeilingKeeper::learn_seconds(Direction direction,

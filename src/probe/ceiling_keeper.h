@@ -26,8 +26,10 @@ class CeilingKeeper {
   CeilingKeeper(EventLoop& loop, const std::shared_ptr<FileSystem>& file_system);
 
   void set_protected_prefixes(const std::shared_ptr<const PrefixIndex>& prefixes);
-  void set_watched_filters(std::span<const TrafficFilter> filters);
-  const RangeSet& get_watched_ranges() const { return tables_[0].get_watched_ranges(); }
+  // The ceilings learn nothing from the traffic of `frozen_filters`, which are among `filters`.
+  void set_watched_filters(std::span<const TrafficFilter> filters,
+                           std::span<const TrafficFilter> frozen_filters);
+  const RangeSet& get_watched_ranges() const { return watched_ranges_; }
 
   // Learns from the seconds that `rates` has gained since the last call, and returns them. Until
   // the protected prefixes are known, the seconds wait in `rates`.
@@ -51,6 +53,7 @@ class CeilingKeeper {
   SamplingRandom random_;
   std::shared_ptr<const PrefixIndex> prefixes_;
   LegacyRates legacy_rates_;
+  RangeSet watched_ranges_;
   std::array<CeilingTable, 2> tables_;  // These arrays are indexed by Direction.
   std::array<TimePoint, 2> learned_through_;
   uint64_t written_version_ = 0;

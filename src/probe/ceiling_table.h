@@ -42,7 +42,6 @@ class CeilingTable {
   // that contain those, change only by raises of vectors that are independent of the filters'.
   // Their bases also ignore the minute before the incident.
   void set_watched_filters(std::span<const TrafficFilter> filters);
-  const RangeSet& get_watched_ranges() const { return watched_; }
 
   // Adds about one second without a gap or a stall. `sample` is compacted. Returns the unwatched
   // destinations that exceeded a base. Requires protected prefixes.

@@ -15,6 +15,9 @@ constexpr Duration kMaxLiveSliceDuration = 2s;
 constexpr Duration kMaxInputLag = 300ms;
 constexpr PacketRate kMaxQuietRate{500};
 constexpr double kMaxNegligibleLoss = 0.1;
+// A ceiling is twice the earlier peak, which a steady rate exceeds by less than a fifth.
+constexpr double kMaxSteadyCeilingFraction = 0.6;
+constexpr Duration kFreezeCheckInterval = 5s;
 // For each requester.
 constexpr double kTableScansPerSecond = 512;
 constexpr double kTableScanBurst = 2 * TrafficMonitor::kMaxWatchCount;
@@ -60,8 +63,9 @@ void TrafficMonitor::close_slice() {
   const TimePoint slice_start = std::exchange(slice_start_, now);
   ceilings_.write_if_due();
 
-  collect_counts(
-      std::erase_if(watches_, [&](const auto& entry) { return entry.second.expiry < now; }) > 0);
+  const bool has_expired_watch =
+      std::erase_if(watches_, [&](const auto& entry) { return entry.second.expiry < now; }) > 0;
+  collect_counts(end_freezes() || has_expired_watch);
   for (auto& [filter, watch] : watches_) {
     for (const Direction direction : kDirections) {
       WatchedTraffic& traffic = watch.directions[direction];
@@ -73,6 +77,30 @@ void TrafficMonitor::close_slice() {
       traffic.open_count = {};
     }
   }
+}
+
+// The queries also cease while the victim's managers are away, and its flood must not be learned
+// then.
+bool TrafficMonitor::end_freezes() {
+  const TimePoint now = loop_.now();
+  bool has_ended = false;
+  for (auto& [filter, watch] : watches_) {
+    if (!watch.freeze_end || *watch.freeze_end > now) continue;
+    // Only a whole vector has an earlier peak.
+    const bool is_whole_vector = filter == TrafficFilter{filter.destination, filter.vector};
+    const auto shows_rise = [&, &watched = filter](Direction direction) {
+      const wire::RateReport report = report_rates(watched, direction, now);
+      return report.peak_pps() >
+             (is_whole_vector ? kMaxSteadyCeilingFraction * report.ceiling_pps() : 0);
+    };
+    if (std::ranges::any_of(kDirections, shows_rise)) {
+      watch.freeze_end = now + kFreezeCheckInterval;
+    } else {
+      watch.freeze_end.reset();
+      has_ended = true;
+    }
+  }
+  return has_ended;
 }
 
 void TrafficMonitor::add_table_slice(Direction direction, TimePoint now) {
@@ -118,8 +146,12 @@ void TrafficMonitor::collect_counts(bool have_watches_changed) {
   if (have_watches_changed) {
     std::vector<TrafficFilter> filters;
     filters.reserve(watches_.size());
-    for (const auto& [filter, watch] : watches_) filters.push_back(filter);
-    ceilings_.set_watched_filters(filters);
+    std::vector<TrafficFilter> frozen_filters;
+    for (const auto& [filter, watch] : watches_) {
+      filters.push_back(filter);
+      if (watch.freeze_end) frozen_filters.push_back(filter);
+    }
+    ceilings_.set_watched_filters(filters, frozen_filters);
     counted_filters_ = filters.empty() ? nullptr : std::make_shared<FilterSet>(std::move(filters));
     get_gauge("probe_watches", "Filters that are counted exactly.").Set(double(watches_.size()));
   }
@@ -187,7 +219,7 @@ void TrafficMonitor::watch_filters(std::span<const TrafficFilter> filters, Asn r
   if (!std::ranges::all_of(filters, is_watched) || loop_.now() - slice_start_ > kMaxReportDelay) {
     close_slice();
   }
-  bool has_new_watch = false;
+  bool has_new_freeze = false;
   for (const TrafficFilter& filter : filters) {
     auto watch = watches_.find(filter);
     if (watch == watches_.end() && watches_.size() == kMaxWatchCount &&
@@ -201,11 +233,11 @@ void TrafficMonitor::watch_filters(std::span<const TrafficFilter> filters, Asn r
     if (watch == watches_.end()) {
       watch = watches_.emplace(filter, make_watch(filter)).first;
       watch->second.requester = requester;
-      has_new_watch = true;
     }
+    has_new_freeze |= !std::exchange(watch->second.freeze_end, loop_.now() + kMinFreezeDuration);
     watch->second.expiry = loop_.now() + kWatchLifetime;
   }
-  if (has_new_watch) collect_counts(true);
+  if (has_new_freeze) collect_counts(true);
 }
 
 Duration TrafficMonitor::get_counted_time(Direction direction, TimePoint start) const {

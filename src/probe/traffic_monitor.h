@@ -21,6 +21,10 @@ class TrafficMonitor {
  public:
   static constexpr size_t kMaxWatchCount = 4096;
   static constexpr Duration kWatchLifetime = 90s;
+  // A watch freezes its destination's ceilings for this long after a query, and then until its
+  // retention window has no rise. A raise takes CeilingTable::kRaiseDelay more, so that an open
+  // incident's next round, which follows within 30 s, still prevents it.
+  static constexpr Duration kMinFreezeDuration = 25s;
 
   TrafficMonitor(EventLoop& loop, const DigestStore& store, RecorderGroup& recorders,
                  const std::shared_ptr<FileSystem>& rate_file_system);
@@ -73,12 +77,15 @@ class TrafficMonitor {
   struct Watch {
     TimePoint start;
     TimePoint expiry;
+    std::optional<TimePoint> freeze_end;  // Absent once the ceilings learn again.
     std::array<WatchedTraffic, 2> directions;
     Asn requester;  // The one that started it.
   };
 
   LinkTraffic make_link_traffic(Direction direction);
   Watch make_watch(const TrafficFilter& filter) const;
+  // Returns true if a watch no longer freezes its ceilings.
+  bool end_freezes();
   // Returns false if no other requester has more watches than `requester` would have.
   bool evict_watch_for(Asn requester);
   Duration get_counted_time(Direction direction, TimePoint start) const;

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
@@ -148,7 +147,7 @@ TEST_F(CeilingTest, IncidentDoesNotPreventARaiseOfAnotherProtocol) {
   EXPECT_NEAR(query_ceiling(kVictim, wire::VECTOR_ANY), 320, 6);
 }
 
-TEST_F(CeilingTest, KnownIssueRiseSoonAfterAnIncidentOfItsProtocolIsNotLearned) {
+TEST_F(CeilingTest, RiseSoonAfterAnIncidentOfItsProtocolIsLearned) {
   Flow& clients = learn_flow({make_spec(kVictim), 100});
   loop_.run_for(10s);
   query_ceiling(kVictim);
@@ -156,7 +155,22 @@ TEST_F(CeilingTest, KnownIssueRiseSoonAfterAnIncidentOfItsProtocolIsNotLearned) 
   drain_flows();
   clients.pps = 330;
   loop_.run_for(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(query_ceiling(kVictim), clients.pps), "clients.pps");
+  EXPECT_GT(query_ceiling(kVictim), clients.pps);
+}
+
+TEST_F(CeilingTest, PulsesAreNotLearnedWhileTheVictimsManagersAreAway) {
+  Flow& flow = learn_flow({make_spec(kVictim), 100});
+  loop_.run_for(10s);
+  for (const bool is_queried : {true, false}) {
+    drain_flows();
+    flow.pps = 180;
+    loop_.run_for(3s);
+    if (is_queried) query_ceiling(kVictim);
+    drain_flows();
+    flow.pps = 100;
+    loop_.run_for(40s);
+  }
+  EXPECT_NEAR(query_ceiling(kVictim), 220, 4);
 }
 
 TEST_F(CeilingTest, StaysUnknownWhileAnIncidentPredatesIt) {

@@ -1,0 +1,105 @@
+#include "incident/sampling/victim_monitor.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/support/simulated_loop.h"
+
+namespace bifrost {
+namespace {
+
+// Two customer links, of which only "victim" carries traffic.
+class VictimMonitorTest : public testing::Test, private ProbeClient {
+ protected:
+  static constexpr uint64_t kOutboundCount = 100;
+
+  bool is_measurement_complete(size_t max_sample_count) {
+    std::optional<Measurement> result;
+    monitor_.measure_traffic({.max_sample_count = max_sample_count},
+                             [&](Measurement measurement) { result = std::move(measurement); });
+    loop_.run_for(250ms);
+    return result.value().is_complete;
+  }
+
+  Measurement measure_samples(std::optional<TimePoint> end_time = {}) {
+    std::optional<Measurement> result;
+    monitor_.measure_traffic({.max_sample_count = 100, .end_time = end_time},
+                             [&](Measurement measurement) { result = std::move(measurement); });
+    loop_.run_for(250ms);
+    return result.value();
+  }
+
+  void add_unprobed_link(wire::LinkKind kind) {
+    links_.push_back({.id = {"unprobed-" + to_string(kind)}, .kind = kind});
+  }
+  TimePoint get_time() const { return loop_.now(); }
+
+  LinkId failed_link_;
+  uint64_t inbound_count_ = 0;  // Per interval, on "other".
+
+ private:
+  const std::vector<Link>& get_links() const override { return links_; }
+  void request_samples(const LinkId& link, wire::SampleRequest request, Duration /*timeout*/,
+                       Callback<wire::SampleResponse> on_done) override {
+    Result<wire::SampleResponse> response = wire::SampleResponse();
+    if (link.value == "victim" && request.direction() == wire::DIRECTION_OUT) {
+      response->mutable_rates()->set_peak_pps(kOutboundCount);
+      response->set_offered_count(kOutboundCount);
+    } else if (link.value == "other" && request.direction() == wire::DIRECTION_IN) {
+      response->mutable_rates()->set_peak_pps(static_cast<double>(inbound_count_));
+      response->set_offered_count(inbound_count_);
+    }
+    if (link == failed_link_) response = make_error(ErrorCode::kUnavailable, "the probe is down");
+    loop_.post([response, on_done = std::move(on_done)] { on_done(response); });
+  }
+  void request_lookup(const LinkId& /*link*/, wire::LookupRequest /*request*/, Duration /*timeout*/,
+                      Callback<wire::LookupResponse> /*on_done*/) override {
+    ADD_FAILURE();
+  }
+  void request_evidence(const LinkId& /*link*/, wire::EvidenceRequest /*request*/,
+                        Duration /*timeout*/,
+                        Callback<wire::EvidenceResponse> /*on_done*/) override {
+    ADD_FAILURE();
+  }
+
+  std::vector<Link> links_ = {
+      {.id = {"victim"}, .kind = wire::LINK_KIND_CUSTOMER, .probe = Endpoint{}},
+      {.id = {"other"}, .kind = wire::LINK_KIND_CUSTOMER, .probe = Endpoint{}}};
+  SimulatedLoop loop_;
+  VictimMonitor monitor_{loop_, *this};
+};
+
+TEST_F(VictimMonitorTest, PollOfActiveLinksStaysCompleteUntilTheirProbeFails) {
+  EXPECT_TRUE(is_measurement_complete(100));
+  EXPECT_TRUE(is_measurement_complete(0));
+  failed_link_ = {"victim"};
+  EXPECT_FALSE(is_measurement_complete(0));
+}
+
+TEST_F(VictimMonitorTest, PollDoesNotCompleteAnIncompleteMeasurement) {
+  failed_link_ = {"other"};
+  EXPECT_FALSE(is_measurement_complete(100));
+  EXPECT_FALSE(is_measurement_complete(0));
+}
+
+TEST_F(VictimMonitorTest, DirectionsTakeTurnsAlthoughWhatEachMissesIsEqual) {
+  add_unprobed_link(wire::LINK_KIND_CUSTOMER);
+  add_unprobed_link(wire::LINK_KIND_EXTERNAL);
+  inbound_count_ = kOutboundCount + 1;
+  const std::set<double> peaks_pps{measure_samples().peak_pps, measure_samples().peak_pps};
+  EXPECT_EQ(peaks_pps, (std::set<double>{100, 101}));
+}
+
+TEST_F(VictimMonitorTest, EarlierIntervalIsSampledInBothDirectionsIfEachMissesTraffic) {
+  add_unprobed_link(wire::LINK_KIND_EXTERNAL);
+  inbound_count_ = 3 * kOutboundCount;
+  const TimePoint end_time = get_time() - 10s;
+  const Measurement first = measure_samples(end_time);
+  EXPECT_EQ(first.peak_pps, 300);
+  EXPECT_TRUE(first.lacks_outbound_samples);
+  const Measurement second = measure_samples(end_time);
+  EXPECT_EQ(second.peak_pps, 100);
+  EXPECT_FALSE(second.lacks_outbound_samples);
+}
+
+}  // namespace
+}  // namespace bifrost
