@@ -124,7 +124,10 @@ void LeaseAudit::store_record(Version version, const wire::LeaseStatus& status, 
   Record& record = records_[status.lease_id()];
   if (version < record.version) return;
   record_order_.erase({record.version, status.lease_id()});
+  expired_leases_.erase({record.unix_ms, status.lease_id()});
   record = {version, status, unix_ms};
+  if (status.state() == wire::LEASE_STATE_EXPIRED)
+    expired_leases_.emplace(unix_ms, status.lease_id());
   live_lease_ids_.erase(status.lease_id());
   if (is_live(status.state())) live_lease_ids_.insert(status.lease_id());
   revoked_lease_ids_.erase(status.lease_id());
@@ -137,6 +140,7 @@ void LeaseAudit::store_record(Version version, const wire::LeaseStatus& status, 
   if (records_.size() > kMaxRecordCount) {
     const auto oldest = records_.extract(record_order_.begin()->second);
     counted_ends_.erase({oldest.mapped().status.incident_id(), oldest.key()});
+    expired_leases_.erase({oldest.mapped().unix_ms, oldest.key()});
     live_lease_ids_.erase(record_order_.begin()->second);
     revoked_lease_ids_.erase(record_order_.begin()->second);
     record_order_.erase(record_order_.begin());
@@ -195,6 +199,20 @@ std::vector<wire::LeaseStatus> LeaseAudit::list_counted_ends(Asn requester,
        end != counted_ends_.end() && end->first == incident_id; ++end) {
     const wire::LeaseStatus* status = find_status(end->second);
     if (status != nullptr && status->requester_asn() == requester.value) leases.push_back(*status);
+  }
+  return leases;
+}
+
+std::vector<wire::LeaseStatus> LeaseAudit::list_expired_leases(Asn requester,
+                                                               const Prefix& watched) const {
+  const auto first =
+      expired_leases_.lower_bound({to_unix_ms(clock_.wall_now() - kRetentionWindow), ""});
+  std::vector<wire::LeaseStatus> leases;
+  for (const auto& [unix_ms, lease_id] : std::ranges::subrange(first, expired_leases_.end())) {
+    const wire::LeaseStatus& status = *find_status(lease_id);
+    if (status.requester_asn() != requester.value) continue;
+    const auto destination = from_wire(get_destination(status.limit().filter()));
+    if (destination && watched.contains(*destination)) leases.push_back(status);
   }
   return leases;
 }

@@ -41,6 +41,8 @@ class LeaseAudit {
   // Returns the incident's ended leases whose rules dropped packets.
   std::vector<wire::LeaseStatus> list_counted_ends(Asn requester,
                                                    const std::string& incident_id) const;
+  // Returns the leases of `requester` within `watched` that expired within the retention window.
+  std::vector<wire::LeaseStatus> list_expired_leases(Asn requester, const Prefix& watched) const;
   // Newest first.
   std::vector<wire::LeaseStatus> list_ended_leases(size_t max_count) const;
 
@@ -62,6 +64,7 @@ class LeaseAudit {
   std::set<std::string> live_lease_ids_;
   std::set<std::string> revoked_lease_ids_;
   std::set<std::pair<std::string, std::string>> counted_ends_;  // Incident and lease identifiers.
+  std::set<std::pair<int64_t, std::string>> expired_leases_;    // Unix times and lease identifiers.
   std::map<Asn, TokenBucket> refusal_budgets_;
   std::map<Asn, TokenBucket> rate_change_budgets_;
   std::map<Asn, TimePoint> quota_refill_times_;  // When each grant quota is full again.

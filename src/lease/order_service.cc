@@ -305,6 +305,8 @@ wire::EnforcementReport OrderService::build_report(Asn origin, const Prefix& wat
     }
     *report.add_leases() = std::move(status);
   }
+  for (wire::LeaseStatus& status : audit_->list_expired_leases(origin, watched))
+    *report.add_expired_leases() = std::move(status);
   int64_t free_rules = 0;
   for (const EnforcerView& enforcer : enforcers_->list_enforcers()) {
     free_rules = std::max(free_rules, int64_t{enforcer.max_rule_count} - enforcer.rule_count);

@@ -253,6 +253,12 @@ void LeaseController::record_report(Asn asn, const wire::EnforcementReport& repo
     return;
   }
   lease_set_.set_report(asn, bound_enforcement_report(report));
+  LeaseSet::ExpiredLeases& expired = lease_set_.get_expired_leases();
+  std::erase_if(expired, [&](const auto& element) { return element.first.asn == asn; });
+  for (const auto& status : report.expired_leases() | std::views::take(kMaxLeasesPerMember)) {
+    if (const auto key = parse_key(asn, status))
+      expired[key->link] = bound_lease_status(status, key->rule);
+  }
   const bool may_be_outdated =
       member.has_order_in_flight || member.last_answer_time > query_time - kMaxReportLag;
 

@@ -64,12 +64,17 @@ struct TrackedLease {
 class LeaseSet {
  public:
   using Leases = std::map<LeaseKey, TrackedLease>;
+  using ExpiredLeases = std::map<DirectedLink, wire::LeaseStatus>;
   using LeaseSelector = std::function<bool(const LeaseKey&)>;
 
   const Leases& get_leases() const { return leases_; }
   Leases& get_leases() { return leases_; }
   // `report` has what the member allows and supports, and no leases.
   void set_report(Asn asn, wire::EnforcementReport report) { reports_[asn] = std::move(report); }
+
+  // The leases that their members report as expired, by the links on which they limited a flood.
+  const ExpiredLeases& get_expired_leases() const { return expired_leases_; }
+  ExpiredLeases& get_expired_leases() { return expired_leases_; }
 
   std::ranges::subrange<Leases::iterator> find_member_leases(Asn asn);
   std::ranges::subrange<Leases::const_iterator> find_member_leases(Asn asn) const;
@@ -104,6 +109,7 @@ class LeaseSet {
   const wire::EnforcementReport& get_report(Asn asn) const;
 
   Leases leases_;
+  ExpiredLeases expired_leases_;
   std::map<Asn, wire::EnforcementReport> reports_;
 };
 
