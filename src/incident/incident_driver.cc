@@ -39,7 +39,8 @@ IncidentDriver::IncidentDriver(const DriverEnvironment& environment, IncidentSet
         reconcile_limits();
         callbacks_.on_findings();
       }) {
-  for (const Link& link : environment.probes.get_links()) has_probes_ |= link.probe.has_value();
+  for (const Link& link : environment.probes.get_links())
+    has_probes_ |= link.probe || link.is_sampled;
   update_settings(std::move(settings));
   schedule_step(loop_.now());
 }
@@ -48,6 +49,7 @@ void IncidentDriver::inherit_findings(const wire::IncidentFindings& findings,
                                       std::vector<UnreachedMember> unreached,
                                       TimePoint report_time) {
   record_.inherit_findings(findings);
+  flow_record_.inherit_findings(findings);
   scheduler_.record_plan(record_.has_named_entry(), true);
   for (const auto& lease : findings.limits()) lease_controller_.inherit_lease(lease, report_time);
   rounds_.inherit_state(findings, std::move(unreached));
@@ -86,6 +88,7 @@ wire::IncidentFindings IncidentDriver::get_findings() const {
   const TimePoint now = loop_.now();
   wire::IncidentFindings findings;
   record_.add_to_findings(make_count_finder(), findings);
+  flow_record_.add_to_findings(findings);
   lease_controller_.add_limits(findings);
   aggregate_scope_.add_to_findings(findings);
   for (wire::IncidentFindings::Lease& lease : *findings.mutable_limits()) {
@@ -403,6 +406,12 @@ void IncidentDriver::handle_status_outcome(const RoundOutcome& outcome) {
   if (!outcome.is_update) schedule_step(loop_.now());
 }
 
+void IncidentDriver::handle_flow_evidence() {
+  streams_.own.update_entries();
+  reconcile_limits();
+  callbacks_.on_findings();
+}
+
 void IncidentDriver::record_reports(const RoundOutcome& outcome) {
   for (const auto& [asn, report] : outcome.reports) {
     lease_controller_.record_report(asn, report, outcome.query_time);
@@ -413,6 +422,8 @@ void IncidentDriver::record_reports(const RoundOutcome& outcome) {
     }
   }
   counts_.record_outcome(outcome);
+  flow_record_.record_outcome(outcome, make_count_finder(), victim_.offered_pps);
+  confirmer_.record_outcome(outcome);
   enclosing_rules_.update_signature_matches(loop_.now());
   scheduler_.handle_recoveries();
 }

@@ -7,10 +7,12 @@
 #include <functional>
 
 #include "incident/findings/entry_record.h"
+#include "incident/findings/flow_link_record.h"
 #include "incident/findings/incident_view.h"
 #include "incident/leasing/lease_controller.h"
 #include "incident/planning/aggregate_scope.h"
 #include "incident/planning/enclosing_rules.h"
+#include "incident/sampling/header_confirmer.h"
 #include "incident/scheduling/round_scheduler.h"
 #include "incident/scheduling/signature_memory.h"
 
@@ -79,6 +81,7 @@ class IncidentDriver {
 
   void handle_round_outcome(SampleStream& stream, const RoundOutcome& outcome);
   void handle_status_outcome(const RoundOutcome& outcome);
+  void handle_flow_evidence();
   void record_reports(const RoundOutcome& outcome);
   CountFinder make_count_finder() const;
   FloodFigures get_figures() const;
@@ -98,6 +101,8 @@ class IncidentDriver {
   VictimProfile profile_;
   VictimCapacity capacity_;
   SampleStreams streams_;
+  HeaderConfirmer confirmer_{loop_, environment_.probes, monitor_.get_flow_labeller(),
+                             streams_.own.flow_links, [this] { handle_flow_evidence(); }};
   LinkCounts counts_;
   RoundSender rounds_{loop_, environment_.requester, environment_.roster, environment_.local_asn};
   LeaseController lease_controller_;
@@ -105,6 +110,7 @@ class IncidentDriver {
   AggregateScope aggregate_scope_{settings_, counts_, leases_};
   EnclosingRules enclosing_rules_{settings_, counts_, leases_};
   EntryRecord record_;
+  FlowLinkRecord flow_record_;
   Overload overload_;
   bool has_harmful_rule_ = false;  // The latest plan has withheld one.
 

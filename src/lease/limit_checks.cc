@@ -73,7 +73,8 @@ std::optional<wire::LeaseStatus> check_limit(const Lease& lease, const Roster& r
         fmt::format("the roster does not let {} protect {}", lease.requester, destination));
   }
   const auto link = std::ranges::find(links, lease.match.link, &Link::id);
-  if (link == links.end() || !link->probe) {
+  const bool is_inbound = lease.match.direction == wire::DIRECTION_IN;
+  if (link == links.end() || !(link->probe || (link->is_sampled && is_inbound))) {
     return make_refusal(lease, wire::REFUSAL_INVALID,
                         fmt::format("the member has no probed link {}", lease.match.link));
   }

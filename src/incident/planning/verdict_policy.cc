@@ -31,6 +31,7 @@ LimitDecision apply_verdict_policy(const PlanInput& input, const SampleStream& s
 std::optional<wire::ProposalReason> find_proposal_reason(wire::VerdictReason reason) {
   if (reason == wire::VERDICT_REASON_WITHIN_BUDGET) return wire::PROPOSAL_REASON_WITHIN_BUDGET;
   if (reason == wire::VERDICT_REASON_POSSIBLE_CROWD) return wire::PROPOSAL_REASON_POSSIBLE_CROWD;
+  if (reason == wire::VERDICT_REASON_SUSPECT) return wire::PROPOSAL_REASON_SUSPECT;
   return std::nullopt;
 }
 
