@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "common/protocol_limits.h"
 #include "lab/scenario/random.h"
 
 namespace bifrost::bench {
@@ -129,6 +130,7 @@ void add_congested_incident(int index, const CongestionOptions& options, const C
   scenario["alerts"].push_back({{"id", fmt::format("alert-{}", index)},
                                 {"at_s", alert_s},
                                 {"close_s", stop_s},
+                                {"poll_until_s", stop_s + to_seconds(kMaxRuleLifetime)},
                                 {"asn", kCongestedVictimAsn},
                                 {"destination", destination},
                                 {"vector", "tcp_syn"}});

@@ -78,6 +78,12 @@ class AlertPlayer : public std::enable_shared_from_this<AlertPlayer> {
     return incident_alerts_.at(path);
   }
 
+  bool needs_polling(const std::string& path) {
+    return std::ranges::any_of(list_alerts(path), [&](const AlertSpec* alert) {
+      return playback_.clock.get_time_s() < alert->poll_until_s.value_or(INFINITY);
+    });
+  }
+
   void record_changes(const std::string& path, const Exchange& exchange, Summaries& summaries) {
     std::multiset<std::string> summary;
     update_summary(summary, exchange.body);
@@ -96,7 +102,7 @@ class AlertPlayer : public std::enable_shared_from_this<AlertPlayer> {
     }
     Summaries summaries;
     int previous_status = 200;
-    while (true) {
+    while (needs_polling(path)) {
       const Exchange exchange = playback_.clients.at(asn).send({"GET", path}, kPollTimeout);
       if (exchange.is_success()) {
         record_changes(path, exchange, summaries);
@@ -115,7 +121,7 @@ class AlertPlayer : public std::enable_shared_from_this<AlertPlayer> {
   void read_replica(Asn asn, const std::string& path, size_t index, double start_s) {
     playback_.clock.sleep_until(start_s);
     Summaries summaries;
-    while (playback_.clock.get_time_s() < playback_.scenario.duration_s) {
+    while (playback_.clock.get_time_s() < playback_.scenario.duration_s && needs_polling(path)) {
       const Exchange exchange =
           playback_.clients.at(asn).send_to_replica(index, {"GET", path}, kPollTimeout);
       if (exchange.is_success()) record_changes(path, exchange, summaries);

@@ -90,6 +90,7 @@ struct AlertSpec {
   Json request_body;
   std::optional<SampleUploadSpec> samples;
   std::optional<double> close_s;
+  std::optional<double> poll_until_s;  // The lab otherwise polls its incident until `down`.
   std::vector<OverrideSpec> overrides;
 };
 

@@ -348,6 +348,7 @@ class ScenarioParser {
       read_interval(member, samples.start_s, samples.stop_s);
     });
     read_time(reader, "close_s", alert.close_s, alert.at_s);
+    read_time(reader, "poll_until_s", alert.poll_until_s, alert.at_s);
     reader.read_array("overrides", [&](JsonReader& element) {
       OverrideSpec& choice = alert.overrides.emplace_back();
       element.require({"at_s", "asn", "link", "mode"});

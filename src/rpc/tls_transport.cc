@@ -4,45 +4,26 @@
 
 #include <algorithm>
 
-#include "common/callback_guard.h"
 #include "common/log_throttle.h"
-#include "rpc/handshake_limiter.h"
-#include "rpc/host_resolver.h"
+#include "rpc/flush_scheduler.h"
+#include "rpc/heartbeat_schedule.h"
+#include "rpc/inbound_handshakes.h"
 #include "rpc/peer_dialer.h"
 #include "rpc/transport_metrics.h"
 
 namespace bifrost {
 namespace {
 
-constexpr Duration kManagerHeartbeatInterval = 500ms;
-// There are many more probes than managers, and none has a replica to fail over to.
-constexpr Duration kDefaultHeartbeatInterval = 3s;
-// An unresponsive peer is redialed after this time, because TCP's retransmission backoff would
-// delay the recovery from a partition by as long as the partition lasted.
-constexpr Duration kManagerDisconnectDelay = 5s;
-// Probes and enforcers never dial, so closing only frees memory. It would also cost a manager that
-// is short of CPU one handshake for each of them.
-constexpr Duration kDefaultDisconnectDelay = 60s;
-// This many peers get their heartbeats in the same tick, so that their replies share a wakeup.
-constexpr int kHeartbeatGroupSize = 16;
-constexpr Duration kMaxRoundTripAllowance = 1s;
 // Clocks drift apart without heartbeats.
 constexpr Duration kMaxOneWayDuration = 15min;
 constexpr Duration kWarningInterval = 5s;
 // A peer ignores a list that arrives before the roster with its CA.
 constexpr Duration kRevocationResendInterval = 30s;
 
-// Inbound handshakes allowed in addition to one per configured peer.
-constexpr size_t kSpareHandshakeCount = 128;
 // Beyond the total, a peer can queue only the reserved amount, so that slow peers cannot block
 // sending to the others.
 constexpr size_t kMaxTotalQueuedBytes = 256 << 20;
-constexpr size_t kReservedQueuedBytes = 256 << 10;
-// Coalescing more than this saves nothing, and delays the peer's start on it.
-constexpr size_t kMaxCoalescedBytes = 64 << 10;
-// A node with this many peers is short of CPU time first. It encrypts and writes on several
-// threads, and holds large messages until the end of the loop iteration for that.
-constexpr size_t kMinHubPeerCount = 128;
+constexpr size_t kReservedQueuedBytes = FlushScheduler::kMaxUnflushedBytes;
 
 using ConnectionPointer = std::shared_ptr<PeerConnection>;
 
@@ -52,23 +33,15 @@ struct Peer {
   // Has missed its heartbeats, but may still work in one direction. Only without `connection`.
   ConnectionPointer one_way_connection;
   std::unique_ptr<PeerDialer> dialer;  // Null if the peer dials.
-  Duration last_round_trip_run_time{};
+  HeartbeatSchedule::PeerState heartbeat;
   std::optional<TimePoint> last_reply_time;
-  int64_t heartbeat_phase = 0;
   std::string last_error;
-};
-
-struct InboundHandshake {
-  ConnectionPointer connection;
-  std::string source_host;
 };
 
 class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner {
  public:
   TlsTransportImpl(AsioLoop& loop, NodeId local_node)
-      : TlsTransport(std::move(local_node)),
-        loop_(loop),
-        tick_interval_(get_heartbeat_interval(Role::kManager)) {}
+      : TlsTransport(std::move(local_node)), loop_(loop) {}
 
   Result<> start_listening(const Endpoint& endpoint) {
     BIFROST_ASSIGN(listener_, listen_tcp(loop_, endpoint, [this](auto stream) {
@@ -114,11 +87,12 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     const TimePoint now = loop_.now();
     PeerStatus status =
         peer->second.connection->get_peer_clock().get_estimate(now, loop_.wall_now());
-    status.is_responsive = get_overdue_time(peer->second, now) <= Duration(0);
+    status.is_responsive = heartbeats_.get_overdue_time(*peer->second.connection,
+                                                        peer->second.heartbeat, now) <= Duration(0);
     status.reply_age = now - peer->second.last_reply_time.value_or(now);
     status.protocol_revision = peer->second.connection->get_peer_protocol_revision();
     status.ping_age = peer->second.connection->get_ping_age();
-    status.overload_allowance = get_overload_allowance(*peer->second.connection);
+    status.overload_allowance = heartbeats_.get_overload_allowance(*peer->second.connection);
     return status;
   }
 
@@ -135,7 +109,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
       peer.dialer->set_address(address);
       if (!peer.connection) peer.dialer->dial_peer();
     }
-    inbound_host_resolver_.set_hosts(std::move(hosts));
+    inbound_handshakes_.set_peer_hosts(std::move(hosts));
     std::erase_if(peers_, [](const auto& entry) {
       return !entry.second.address && !entry.second.connection;
     });
@@ -215,7 +189,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
       return false;
     }
     metrics_.sent_messages.Increment();
-    request_flush(connection);
+    flush_scheduler_.request_flush(connection, peers_.size());
     return true;
   }
 
@@ -248,7 +222,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   void handle_round_trip(PeerConnection& connection) override {
     if (const auto peer = peers_.find(connection.get_peer().node);
         peer != peers_.end() && peer->second.connection.get() == &connection) {
-      peer->second.last_round_trip_run_time = get_run_time(loop_.now());
+      heartbeats_.record_round_trip(peer->second.heartbeat);
       peer->second.last_reply_time = loop_.now();
       if (!peer->second.dialer) return;
       peer->second.dialer->reset_backoff();
@@ -297,7 +271,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   }
 
   void handle_close(PeerConnection& connection, const std::string& cause) override {
-    if (const auto source_host = remove_inbound_handshake(connection)) {
+    if (const auto source_host = inbound_handshakes_.remove_connection(connection)) {
       metrics_.failed_handshakes.Increment();
       log_throttled_warning(fmt::format("connection from {} failed: {}", *source_host, cause));
       if (const auto peer = peers_.find(connection.get_peer().node);
@@ -423,33 +397,13 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   }
 
   void accept_stream(std::unique_ptr<PeerStream> stream, std::string source_host) {
-    if (!handshake_limiter_.admit_handshake(source_host, loop_.now())) {
+    if (!inbound_handshakes_.admit_handshake(source_host)) {
       metrics_.refused_handshakes.Increment();
       return log_throttled_warning(fmt::format(
           "refused a connection from {}: the handshake rate is at its limit", source_host));
     }
-    inbound_handshakes_.push_back(
-        {start_connection(std::nullopt, std::move(stream)), std::move(source_host)});
-    if (inbound_handshakes_.size() > peers_.size() + kSpareHandshakeCount) evict_handshake();
-  }
-
-  // Closes the oldest handshake of the host that has the most, so one host cannot exclude others.
-  void evict_handshake() {
-    std::map<std::string_view, int> counts;
-    for (const auto& handshake : inbound_handshakes_) ++counts[handshake.source_host];
-    std::ranges::max_element(inbound_handshakes_, {}, [&](const auto& handshake) {
-      return counts[handshake.source_host];
-    })->connection->close("too many pending handshakes");
-  }
-
-  // Returns the source host, or nullopt when `connection` is not an inbound handshake.
-  std::optional<std::string> remove_inbound_handshake(const PeerConnection& connection) {
-    const auto handshake = std::ranges::find(
-        inbound_handshakes_, &connection, [](const auto& entry) { return entry.connection.get(); });
-    if (handshake == inbound_handshakes_.end()) return std::nullopt;
-    std::string source_host = std::move(handshake->source_host);
-    inbound_handshakes_.erase(handshake);
-    return source_host;
+    inbound_handshakes_.add_connection(start_connection(std::nullopt, std::move(stream)),
+                                       std::move(source_host), peers_.size());
   }
 
   void establish_connection(PeerConnection& connection) {
@@ -462,39 +416,15 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     peer.connection = connection.shared_from_this();
     peer.one_way_connection = nullptr;
     if (peer.dialer) peer.dialer->cancel_attempts();
-    peer.last_round_trip_run_time = get_run_time(loop_.now());
+    peer.heartbeat = heartbeats_.add_peer(node);
     peer.last_reply_time = loop_.now();
-    if (node.role != Role::kManager)
-      peer.heartbeat_phase = own_node_connection_count_++ / kHeartbeatGroupSize;
-    remove_inbound_handshake(connection);
+    inbound_handshakes_.remove_connection(connection);
     if (!connection.uses_context(*context_)) connection.send_certificate_update(credentials_.node);
     send_revocation_lists(connection);
     spdlog::info("connected to {}, certificate serial number {}", node,
                  connection.get_peer().serial_number.hex);
     dispatch_connection_change(node, true);
   }
-
-  // The messages of one loop iteration leave in one write.
-  void request_flush(const ConnectionPointer& connection) {
-    if (connection->get_unflushed_bytes() >=
-        (is_hub() ? kReservedQueuedBytes : kMaxCoalescedBytes)) {
-      return connection->flush_frames();
-    }
-    if (unflushed_connections_.empty()) {
-      loop_.post(guard_.wrap_callback([this] { flush_connections(); }));
-    }
-    if (std::ranges::find(unflushed_connections_, connection) == unflushed_connections_.end()) {
-      unflushed_connections_.push_back(connection);
-    }
-  }
-
-  void flush_connections() {
-    const std::vector<ConnectionPointer> connections = std::exchange(unflushed_connections_, {});
-    if (is_hub()) return PeerConnection::flush_all(loop_, connections);
-    for (const ConnectionPointer& connection : connections) connection->flush_frames();
-  }
-
-  bool is_hub() const { return peers_.size() >= kMinHubPeerCount; }
 
   bool has_queue_capacity(const PeerConnection& connection) const {
     if (connection.get_queued_bytes() < kReservedQueuedBytes) return true;
@@ -506,39 +436,10 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     return total_bytes < kMaxTotalQueuedBytes;
   }
 
-  Duration get_heartbeat_interval(Role peer_role) const {
-    return is_manager() && peer_role == Role::kManager ? kManagerHeartbeatInterval
-                                                       : kDefaultHeartbeatInterval;
-  }
-
-  Duration get_overload_allowance(const PeerConnection& connection) const {
-    return compute_overload_allowance(
-        std::max(loop_.get_scheduling_delay(), connection.get_peer_scheduling_delay()));
-  }
-
-  // A clock that stops while a tick is late. Measuring a peer's silence on it keeps a pause or
-  // starvation of this process from counting against the peer.
-  Duration get_run_time(TimePoint now) const {
-    return last_tick_run_time_ + std::min(now - last_tick_time_, tick_interval_);
-  }
-
-  // Positive for an unresponsive peer. The timeout covers the interval between heartbeats, the one
-  // interval that a local pause adds to the run time, and a margin.
-  Duration get_overdue_time(const Peer& peer, TimePoint now) const {
-    const Duration interval = get_heartbeat_interval(peer.connection->get_peer().node.role);
-    const Duration round_trip = peer.connection->get_peer_clock().get_round_trip();
-    const Duration timeout = interval * 12 / 5 + std::min(round_trip, kMaxRoundTripAllowance) +
-                             get_overload_allowance(*peer.connection);
-    return get_run_time(now) - peer.last_round_trip_run_time - timeout;
-  }
-
   // One timer serves all connections, so an idle process wakes once per interval.
   void run_tick() {
-    ++tick_count_;
-    const TimePoint now = loop_.now();
-    last_tick_run_time_ = get_run_time(now);
-    last_tick_time_ = now;
-    tick_timer_ = loop_.schedule_coalesced(tick_interval_, [this] { run_tick(); });
+    heartbeats_.start_tick();
+    tick_timer_ = loop_.schedule_coalesced(heartbeats_.get_tick_interval(), [this] { run_tick(); });
     // Closing runs handlers that may change peers_.
     for (const ConnectionPointer& connection : check_peers()) {
       if (!connection->is_closed() && !close_if_revoked(*connection)) {
@@ -546,7 +447,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
       }
     }
     send_heartbeats();
-    if (tick_count_ % (kRevocationResendInterval / tick_interval_) != 0) return;
+    if (!heartbeats_.is_tick_of(kRevocationResendInterval)) return;
     for (const auto& [node, peer] : peers_) {
       if (peer.connection) send_revocation_lists(*peer.connection);
     }
@@ -555,21 +456,21 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   // Updates the gauges. Returns the connections that have timed out or whose certificate has
   // expired; other causes of revocation are checked when the roster or the credentials change.
   std::vector<ConnectionPointer> check_peers() {
-    const Duration disconnect_delay =
-        is_manager() ? kManagerDisconnectDelay : kDefaultDisconnectDelay;
+    const TimePoint now = heartbeats_.get_tick_time();
     const WallTime wall_now = loop_.wall_now();
     std::vector<ConnectionPointer> failed_connections;
     int connected_count = 0;
     int responsive_count = 0;
     for (const auto& [node, peer] : peers_) {
-      if (peer.one_way_connection &&
-          (last_tick_time_ - *peer.last_reply_time > kMaxOneWayDuration ||
-           wall_now > peer.one_way_connection->get_peer().expiry_time)) {
+      if (peer.one_way_connection && (now - *peer.last_reply_time > kMaxOneWayDuration ||
+                                      wall_now > peer.one_way_connection->get_peer().expiry_time)) {
         failed_connections.push_back(peer.one_way_connection);
       }
       if (!peer.connection) continue;
-      const Duration overdue_time = get_overdue_time(peer, last_tick_time_);
-      if (overdue_time > disconnect_delay || wall_now > peer.connection->get_peer().expiry_time) {
+      const Duration overdue_time =
+          heartbeats_.get_overdue_time(*peer.connection, peer.heartbeat, now);
+      if (overdue_time > heartbeats_.get_disconnect_delay() ||
+          wall_now > peer.connection->get_peer().expiry_time) {
         failed_connections.push_back(peer.connection);
         continue;
       }
@@ -581,21 +482,10 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     return failed_connections;
   }
 
-  // Heartbeats to neighbors are most of an idle manager's work. Under overload they may use a third
-  // of the allowance that the previous one has announced.
-  int64_t get_heartbeat_period_ticks(const PeerConnection& connection) const {
-    const NodeId& node = connection.get_peer().node;
-    const bool is_extended = node.asn != get_local_node().asn;
-    const Duration extension =
-        is_extended ? compute_overload_allowance(connection.get_sent_scheduling_delay()) / 3 : 0s;
-    return (get_heartbeat_interval(node.role) + extension) / tick_interval_;
-  }
-
   void send_heartbeats() {
     for (const auto& [node, peer] : peers_) {
       if (peer.connection && is_dialed(node) &&
-          (tick_count_ + peer.heartbeat_phase) % get_heartbeat_period_ticks(*peer.connection) ==
-              0) {
+          heartbeats_.is_heartbeat_due(*peer.connection, peer.heartbeat)) {
         peer.connection->send_heartbeat(true);
       }
     }
@@ -616,20 +506,12 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   TrustStore trust_store_{revocations_};
   std::unique_ptr<TcpListener> listener_;
   std::unique_ptr<DatagramPort> datagram_port_;  // Of a manager. Outlives the connections.
-  HandshakeLimiter handshake_limiter_{loop_.now()};
-  HostResolver inbound_host_resolver_{
-      loop_, std::bind_front(&HandshakeLimiter::set_peer_hosts, &handshake_limiter_)};
-  std::vector<InboundHandshake> inbound_handshakes_;  // Oldest first.
+  InboundHandshakes inbound_handshakes_{loop_};
   std::map<NodeId, Peer> peers_;
-  std::vector<ConnectionPointer> unflushed_connections_;  // In the order of their first message.
-  const Duration tick_interval_;
-  int64_t tick_count_ = 0;
-  int64_t own_node_connection_count_ = 0;  // To probes and enforcers, since the start.
-  TimePoint last_tick_time_;
-  Duration last_tick_run_time_{};
+  FlushScheduler flush_scheduler_{loop_};
+  HeartbeatSchedule heartbeats_{loop_, get_local_node()};
   Timer tick_timer_;
   LogThrottle log_throttle_{kWarningInterval};
-  CallbackGuard guard_;
 };
 
 }  // namespace
@@ -641,45 +523,6 @@ Result<std::unique_ptr<TlsTransport>> TlsTransport::create(AsioLoop& loop, const
   BIFROST_TRY(transport->set_credentials(credentials));
   BIFROST_TRY(transport->start_listening(listen));
   return transport;
-}
-
-void TlsTransport::apply_roster(const Roster& roster, PeerAddresses own_nodes,
-                                bool keeps_removed_replicas) {
-  PeerAddresses peers = std::move(own_nodes);
-  TrustedMembers neighbors;
-  const auto add_managers = [&](const Member& member) {
-    for (const auto& [name, address] : member.managers) {
-      peers.try_emplace(NodeId{member.asn, Role::kManager, name}, address);
-    }
-  };
-  const NodeId& local_node = get_local_node();
-  const Member* local_member = roster.find_member(local_node.asn);
-  const auto is_listed = [&](const NodeId& manager) {
-    return std::ranges::count(local_member->managers, manager.name, &ManagerAddress::name) > 0;
-  };
-  if (local_member == nullptr || !is_listed(local_node)) {
-    // Probes and enforcers have no roster, and would go on obeying and reporting to this manager.
-    spdlog::error("the roster does not list {}, so it connects to no node", local_node);
-    peers.clear();
-  } else {
-    // `own_nodes` only replaces the address of a replica that the roster lists.
-    std::erase_if(peers, [&](const auto& peer) {
-      return peer.first.role == Role::kManager && !is_listed(peer.first);
-    });
-    add_managers(*local_member);
-    for (const PeerReport& peer : list_peers()) {
-      const bool is_replica = peer.node.asn == local_node.asn && peer.node.role == Role::kManager;
-      if (keeps_removed_replicas && is_replica && peer.status)
-        peers.try_emplace(peer.node, peer.address);
-    }
-    for (const Asn asn : local_member->neighbors) {
-      const Member& neighbor = *roster.find_member(asn);
-      add_managers(neighbor);
-      neighbors[asn] = neighbor.ca_certificates;
-    }
-  }
-  set_peers(peers);
-  set_trusted_members(neighbors);
 }
 
 }  // namespace bifrost

@@ -1,0 +1,49 @@
+// Derives a manager's peers and trusted CAs from the roster.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "rpc/tls_transport.h"
+
+namespace bifrost {
+
+void TlsTransport::apply_roster(const Roster& roster, PeerAddresses own_nodes,
+                                bool keeps_removed_replicas) {
+  PeerAddresses peers = std::move(own_nodes);
+  TrustedMembers neighbors;
+  const auto add_managers = [&](const Member& member) {
+    for (const auto& [name, address] : member.managers) {
+      peers.try_emplace(NodeId{member.asn, Role::kManager, name}, address);
+    }
+  };
+  const NodeId& local_node = get_local_node();
+  const Member* local_member = roster.find_member(local_node.asn);
+  const auto is_listed = [&](const NodeId& manager) {
+    return std::ranges::count(local_member->managers, manager.name, &ManagerAddress::name) > 0;
+  };
+  if (local_member == nullptr || !is_listed(local_node)) {
+    // Probes and enforcers have no roster, and would go on obeying and reporting to this manager.
+    spdlog::error("the roster does not list {}, so it connects to no node", local_node);
+    peers.clear();
+  } else {
+    // `own_nodes` only replaces the address of a replica that the roster lists.
+    std::erase_if(peers, [&](const auto& peer) {
+      return peer.first.role == Role::kManager && !is_listed(peer.first);
+    });
+    add_managers(*local_member);
+    for (const PeerReport& peer : list_peers()) {
+      const bool is_replica = peer.node.asn == local_node.asn && peer.node.role == Role::kManager;
+      if (keeps_removed_replicas && is_replica && peer.status)
+        peers.try_emplace(peer.node, peer.address);
+    }
+    for (const Asn asn : local_member->neighbors) {
+      const Member& neighbor = *roster.find_member(asn);
+      add_managers(neighbor);
+      neighbors[asn] = neighbor.ca_certificates;
+    }
+  }
+  set_peers(peers);
+  set_trusted_members(neighbors);
+}
+
+}  // namespace bifrost
