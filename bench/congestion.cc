@@ -17,6 +17,7 @@ struct CongestionBenchmarkOptions {
   CongestionOptions scenario{.seed = std::random_device{}()};
   std::vector<std::string> cases = {"lossless", "victim_50", "victim_90", "transit_50"};
   std::filesystem::path output_directory;
+  std::filesystem::path program_file;
 };
 
 // Of the times for the last entry of each incident. A missed entry makes that time null, unless its
@@ -72,13 +73,16 @@ Report summarize_growth(const lab::Report& report) {
   return roles;
 }
 
-Result<Report> play_congestion_case(const std::string& name, const CongestionOptions& options,
+Result<Report> play_congestion_case(const std::string& name,
+                                    const CongestionBenchmarkOptions& options,
                                     const std::filesystem::path& directory) {
   const std::filesystem::path scenario_file = directory / (name + ".json");
   BIFROST_TRY(write_file_atomically(
-      scenario_file, lab::format_scenario(generate_congestion_scenario(name, options))));
+      scenario_file, lab::format_scenario(generate_congestion_scenario(name, options.scenario))));
   BIFROST_ASSIGN(const lab::Scenario scenario, lab::load_scenario(scenario_file));
-  BIFROST_ASSIGN(const lab::Report report, lab::run_lab({scenario_file, directory / name}));
+  BIFROST_ASSIGN(const lab::Report report, lab::run_lab({.scenario_file = scenario_file,
+                                                         .directory = directory / name,
+                                                         .program_file = options.program_file}));
   BIFROST_ASSIGN(const std::vector<lab::Json> events,
                  lab::read_histories({lab::LabPaths{directory / name}.get_history_file()}));
   for (const lab::Violation& violation : report.violations) {
@@ -99,7 +103,7 @@ Result<Report> run_congestion_benchmark(const CongestionBenchmarkOptions& option
   Report report = {{"seed", options.scenario.seed},
                    {"incident_count", options.scenario.incident_count}};
   for (const std::string& name : options.cases) {
-    BIFROST_ASSIGN(report[name], play_congestion_case(name, options.scenario, directory));
+    BIFROST_ASSIGN(report[name], play_congestion_case(name, options, directory));
   }
   return report;
 }
@@ -123,6 +127,8 @@ void add_congestion_benchmark(CLI::App& app) {
   command.add_option("--duration-s", scenario.incident_duration_s, "From each alert to its close")
       ->check(CLI::Range(1, 7200));
   command.add_flag("--usage", scenario.samples_usage, "Reports resource use in six intervals");
+  command.add_option("--program", options->program_file, "Run the daemons of this bifrost program")
+      ->check(CLI::ExistingFile);
   command.add_option("--seed", scenario.seed, "Seed of the scenarios")->default_str("random");
   command
       .add_option("--output-directory", options->output_directory, "Keeps scenarios and labs here")
