@@ -259,6 +259,11 @@ void SampleStream::update_entries() {
   label_weights = measure_label_weights(window, found_groups);
   for (ConfirmedEntry& entry : found.entries) add_label_rates(label_weights, found_groups, entry);
   check_missing_outcomes();
+  record_handshake_times();
+  add_flow_entries(flow_links, found_groups, found, label_weights);
+}
+
+void SampleStream::record_handshake_times() {
   if (std::ranges::none_of(found.totals, &LinkTraffic::get_handshake_count)) return;
   // A route hides answers for long. A burst at an overloaded victim only resembles that.
   for (ConfirmedEntry& entry : found.entries) {

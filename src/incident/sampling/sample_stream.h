@@ -67,6 +67,8 @@ struct SampleStream {
                     const LinkTraffic& traffic) const;
   // Leaves the SYNs to their ceilings once a gap has hidden every outcome for too long.
   void check_missing_outcomes();
+  // Updates `client_times` and `answer_times` from `found`.
+  void record_handshake_times();
 };
 
 }  // namespace bifrost

@@ -28,6 +28,9 @@ constexpr Duration kInboundCheckInterval = 1s;
 // A probe's count lacks its newest time slice.
 constexpr Duration kMaxUncountedDuration = 1s;
 
+// Stands for all sampled links. No link has an empty name.
+const std::pair<LinkId, Direction> kFlowPoint{{}, wire::DIRECTION_IN};
+
 bool has_surplus(double inbound_pps, double outbound_pps) {
   return inbound_pps > kMinInboundRateRatio * outbound_pps + kMinMissedPps;
 }
@@ -102,9 +105,11 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
       get_points(wire::DIRECTION_OUT), request_.max_sample_count, [this](const Survey& outbound) {
         // The flood may leave on an unprobed link, or end at a scrubber.
         const bool may_miss_flood = std::ranges::any_of(probes_.get_links(), [](const Link& link) {
-          return link.is_scrubber() || (link.is_edge() && !link.probe);
+          return link.is_scrubber() || link.is_sampled || (link.is_edge() && !link.probe);
         });
         if (outbound.failure_count > 0) failure_time_ = loop_.now();
+        // A probe's samples are far denser, and have handshakes.
+        uses_flows_ = probes_.get_flow_source() != nullptr && !has_active_customer(outbound);
         victim_links_.clear();
         for (const auto& [point, response] : outbound.responses) {
           if (has_traffic(response)) victim_links_.insert(point.first);
@@ -221,6 +226,7 @@ std::vector<VictimMonitor::SamplingPoint> VictimMonitor::get_points(Direction di
       points.emplace_back(link.id, link.is_scrubber() ? wire::DIRECTION_OUT : direction);
     }
   }
+  if (direction == wire::DIRECTION_IN && uses_flows_) points.push_back(kFlowPoint);
   return points;
 }
 
@@ -230,9 +236,14 @@ bool VictimMonitor::is_diversion(const SamplingPoint& point) const {
   });
 }
 
+bool VictimMonitor::is_covered_by_flows(const Link& link) const {
+  return uses_flows_ && link.is_sampled && probes_.get_flow_source()->is_receiving(link.id);
+}
+
 bool VictimMonitor::has_unprobed_arrival() const {
-  return std::ranges::any_of(probes_.get_links(), [](const Link& link) {
-    return link.kind != wire::LINK_KIND_CUSTOMER && !link.is_scrubber() && !link.probe;
+  return std::ranges::any_of(probes_.get_links(), [this](const Link& link) {
+    return link.kind != wire::LINK_KIND_CUSTOMER && !link.is_scrubber() && !link.probe &&
+           !is_covered_by_flows(link);
   });
 }
 
@@ -290,6 +301,14 @@ void VictimMonitor::send_requests(const std::vector<SamplingPoint>& points,
   const bool is_poll = request.max_count() == 0 && !request.has_awaited_acks();
   for (const SamplingPoint& point : points) {
     request.set_direction(point.second);
+    if (point == kFlowPoint) {
+      if (is_poll) request.set_max_count(0);
+      loop_.post(guard_.wrap_callback([this, handle_response, request] {
+        handle_response(kFlowPoint,
+                        probes_.get_flow_source()->draw_samples(request, request_.inbound_rules));
+      }));
+      continue;
+    }
     if (is_poll) {
       const bool has_rules =
           point.second == wire::DIRECTION_IN && request_.inbound_rules.contains(point.first);
@@ -313,7 +332,8 @@ bool VictimMonitor::is_complete(const Survey& survey) const {
   const std::vector<Link>& links = probes_.get_links();
   if (samples_arrivals()) {
     return std::ranges::all_of(links, [&](const Link& link) {
-      return link.is_scrubber() || survey.responses.contains({link.id, wire::DIRECTION_IN});
+      return link.is_scrubber() || is_covered_by_flows(link) ||
+             survey.responses.contains({link.id, wire::DIRECTION_IN});
     });
   }
   // Any edge link may carry only a detour, while the victim's own link has no working probe.

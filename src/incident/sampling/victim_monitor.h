@@ -57,6 +57,7 @@ class VictimMonitor {
   wire::SampleRequest build_request(size_t max_sample_count) const;
   std::vector<SamplingPoint> get_points(Direction direction) const;
   bool is_diversion(const SamplingPoint& point) const;
+  bool is_covered_by_flows(const Link& link) const;
   bool has_unprobed_arrival() const;
   // True if the latest samples were taken before the member's filters.
   bool samples_arrivals() const;
@@ -88,6 +89,7 @@ class VictimMonitor {
   Duration ack_timeout_{};    // That delay, at the slowest probe of the latest samples.
   bool is_complete_ = false;  // Of the latest measurement.
   TimePoint failure_time_ = TimePoint::min();  // An outbound probe may lack the earlier samples.
+  bool uses_flows_ = false;                    // The sampled links are one of the inbound points.
   bool is_inbound_turn_ = true;
   bool has_inbound_surplus_ = false;  // Far more traffic enters the member than leaves it.
   bool had_inbound_surplus_ = false;  // The same, of the peaks in the retention window.
