@@ -36,8 +36,9 @@ void FlowMonitor::watch_filter(const TrafficFilter& filter) {
 }
 
 void FlowMonitor::update_watches() {
-  const auto filters = watch_expiry_times_ | std::views::keys;
-  ceilings_.set_watched_filters(std::vector(filters.begin(), filters.end()));
+  const auto keys = watch_expiry_times_ | std::views::keys;
+  const std::vector filters(keys.begin(), keys.end());
+  ceilings_.set_watched_filters(filters, filters);
 }
 
 std::vector<FlowSample> FlowMonitor::select_own_samples(TimePoint start, TimePoint end) {
