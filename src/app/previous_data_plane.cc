@@ -56,8 +56,7 @@ PreviousDataPlane::PreviousDataPlane(AsioLoop& loop, const EnforcerConfig& confi
                                      ? move_pins(pin_directory_.previous, pin_directory_.current)
                                      : Result<>());
   }
-  // Another address may lead to the same router, which serves only one connection.
-  if (!router_address_.current.empty()) router_address_.store_current();
+  if (!router_address_.is_abandoned()) router_address_.store_current();
 }
 
 PreviousDataPlane::Setting PreviousDataPlane::read_setting(const char* file_name,
@@ -76,25 +75,41 @@ void PreviousDataPlane::remove_rules() {
   if (router_address_.is_abandoned()) remove_router_rules();
 }
 
+// The previous address may lead to the current router. A router closes its connection when another
+// arrives, so the current back end then reconnects and closes this one before any rule is removed.
 void PreviousDataPlane::remove_router_rules() {
   const Result<Endpoint> address = parse_endpoint(router_address_.previous);
   if (!address) return router_address_.store_current();
-  spdlog::info("removing the rules of the previous socket router {}", *address);
-  const auto stop_after = [this](Duration delay) {
-    timer_ = loop_.schedule(delay, [this] {
-      router_.reset();
-      router_address_.store_current();
-    });
-  };
-  stop_after(kMaxRuleLifetime);  // By then, the router has removed the rules by itself.
+  close_router_after(kMaxRuleLifetime);  // By then, the router has removed the rules by itself.
   router_ = std::make_unique<SocketDataPlane>(
       loop_, [this, endpoint = *address] { return connect_tcp(loop_, endpoint); });
-  router_->start([this, stop_after](const Result<>& availability) {
-    if (!availability) return;
-    router_->list_rules([this, stop_after](const std::vector<Rule>& rules) {
-      for (const Rule& rule : rules) router_->remove_rule(rule.match, [](const Result<>&) {});
-      router_->list_rules([stop_after](const std::vector<Rule>&) { stop_after(0s); });
-    });
+  const bool may_be_current = !router_address_.current.empty();
+  router_->start([this, may_be_current](const Result<>& availability) {
+    const bool was_connected = std::exchange(is_router_connected_, availability.has_value());
+    removal_timer_.cancel();
+    if (availability) {
+      removal_timer_ = loop_.schedule(may_be_current ? 2 * SocketDataPlane::kMaxReconnectDelay : 0s,
+                                      [this] { remove_listed_rules(); });
+    } else if (was_connected && may_be_current) {
+      spdlog::info("the previous address {} leads to the current router", router_address_.previous);
+      close_router_after(0s);
+    }
+  });
+}
+
+void PreviousDataPlane::remove_listed_rules() {
+  spdlog::info("removing the rules of the previous socket router {}", router_address_.previous);
+  router_->list_rules([this](const std::vector<Rule>& rules) {
+    for (const Rule& rule : rules) router_->remove_rule(rule.match, [](const Result<>&) {});
+    router_->list_rules([this](const std::vector<Rule>&) { close_router_after(0s); });
+  });
+}
+
+void PreviousDataPlane::close_router_after(Duration delay) {
+  timer_ = loop_.schedule(delay, [this] {
+    removal_timer_.cancel();
+    router_.reset();
+    router_address_.store_current();
   });
 }
 

@@ -33,6 +33,8 @@ class PreviousDataPlane {
   Setting read_setting(const char* file_name, std::string current) const;
   void remove_rules();
   void remove_router_rules();
+  void remove_listed_rules();
+  void close_router_after(Duration delay);
 
   AsioLoop& loop_;
   const EnforcerConfig& config_;
@@ -40,7 +42,9 @@ class PreviousDataPlane {
   Setting pin_directory_;
   Setting router_address_;
   std::unique_ptr<DataPlane> router_;
+  bool is_router_connected_ = false;
   Timer timer_;
+  Timer removal_timer_;
 };
 
 }  // namespace bifrost

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <numeric>
 #include <vector>
 
 namespace bifrost {
@@ -33,7 +34,10 @@ enum OpenError : uint8_t {
 constexpr uint8_t kCapabilitiesParameter = 2;
 constexpr uint8_t kExtendedLengthParameter = 255;
 constexpr uint8_t kMultiprotocolCapability = 1;
+constexpr uint8_t kGracefulRestartCapability = 64;
 constexpr uint8_t kFourOctetAsnCapability = 65;
+constexpr uint8_t kAddPathCapability = 69;
+constexpr uint8_t kForwardingStateFlag = 0x80;  // A router keeps stale routes until End-of-RIB.
 
 // The flags octet and the type code.
 enum Attribute : uint16_t {
@@ -44,10 +48,11 @@ enum Attribute : uint16_t {
   kReachableNlri = 0x800e,
   kUnreachableNlri = 0x800f,
   kExtendedCommunities = 0xc010,
+  kIpv6ExtendedCommunities = 0xc019,
+  kLargeCommunities = 0xc020,
 };
 constexpr uint8_t kAsSequence = 2;
 constexpr uint32_t kDefaultLocalPreference = 100;
-constexpr uint32_t kNoAdvertiseCommunity = 0xffffff02;
 constexpr uint16_t kByteRateAction = 0x8006;
 constexpr uint16_t kPacketRateAction = 0x800c;
 
@@ -76,12 +81,6 @@ constexpr uint8_t kFirstFragmentBit = 0x04;
 constexpr uint16_t kExtendedLengthFlag = 0x1000;
 constexpr size_t kMinLongNlriSize = 240;
 
-std::string encode_integer(uint32_t value, size_t size) {
-  std::array<uint8_t, 4> bytes{};
-  store_big_u32(bytes.data(), value);
-  return std::string(to_string_view(ByteSpan(bytes).last(size)));
-}
-
 std::string encode_octets(std::initializer_list<int> values) {
   return {values.begin(), values.end()};
 }
@@ -93,26 +92,41 @@ uint32_t decode_integer(std::string_view bytes) {
 }
 
 std::string prepend_length(const std::string& value, size_t length_size = 1) {
-  return encode_integer(value.size(), length_size) + value;
+  return encode_bgp_integer(value.size(), length_size) + value;
 }
 
 std::string encode_attribute(Attribute attribute, const std::string& value) {
-  if (value.size() <= UINT8_MAX) return encode_integer(attribute, 2) + prepend_length(value);
-  return encode_integer(attribute | kExtendedLengthFlag, 2) + prepend_length(value, 2);
+  if (value.size() <= UINT8_MAX) return encode_bgp_integer(attribute, 2) + prepend_length(value);
+  return encode_bgp_integer(attribute | kExtendedLengthFlag, 2) + prepend_length(value, 2);
 }
 
 std::string encode_message(BgpMessageType type, const std::string& body) {
-  return std::string(kMarkerSize, '\xff') + encode_integer(kHeaderSize + body.size(), 2) +
+  return std::string(kMarkerSize, '\xff') + encode_bgp_integer(kHeaderSize + body.size(), 2) +
          static_cast<char>(type) + body;
 }
 
 std::string encode_update(const std::string& attributes) {
-  return encode_message(BgpMessageType::kUpdate,
-                        encode_integer(0, 2) + encode_integer(attributes.size(), 2) + attributes);
+  return encode_message(
+      BgpMessageType::kUpdate,
+      encode_bgp_integer(0, 2) + encode_bgp_integer(attributes.size(), 2) + attributes);
 }
 
 std::string encode_afi(bool is_ipv6) {
-  return encode_integer(is_ipv6 ? 2 : 1, 2);
+  return encode_bgp_integer(is_ipv6 ? 2 : 1, 2);
+}
+
+std::string encode_family(bool is_ipv6) {
+  return encode_afi(is_ipv6) + encode_octets({kFlowSpecSafi});
+}
+
+std::string encode_path(const FlowSpecPath& path) {
+  return (path.id ? encode_bgp_integer(*path.id, 4) : "") + path.nlri.bytes;
+}
+
+std::string encode_communities(Attribute attribute, const std::set<std::string>& communities) {
+  if (communities.empty()) return "";
+  return encode_attribute(attribute,
+                          std::accumulate(communities.begin(), communities.end(), std::string()));
 }
 
 std::string encode_family_capability_value(bool is_ipv6) {
@@ -129,7 +143,16 @@ std::string encode_capabilities(const BgpOpen& open) {
   add_capability(open.has_ipv6_flowspec, kMultiprotocolCapability,
                  encode_family_capability_value(true));
   add_capability(open.has_four_octet_asn, kFourOctetAsnCapability,
-                 encode_integer(open.asn.value, 4));
+                 encode_bgp_integer(open.asn.value, 4));
+  std::string restart = encode_bgp_integer(open.restart_time.count(), 2);
+  std::string add_path;
+  for (const bool is_ipv6 : {false, true}) {
+    restart += encode_family(is_ipv6) + encode_octets({kForwardingStateFlag});
+    if (const uint8_t mode = open.add_path_modes[is_ipv6]; mode != 0)
+      add_path += encode_family(is_ipv6) + encode_octets({mode});
+  }
+  add_capability(open.restart_time > 0s, kGracefulRestartCapability, restart);
+  add_capability(!add_path.empty(), kAddPathCapability, add_path);
   return capabilities;
 }
 
@@ -147,7 +170,7 @@ std::string encode_component(Component component, const std::vector<FlowTerm>& t
     bytes += encode_octets({term.operation | (is_wide ? kTwoOctetValue : 0) |
                             (&term == &terms.front() || term.starts_alternative ? 0 : kAnd) |
                             (&term == &terms.back() ? kEndOfList : 0)});
-    bytes += encode_integer(term.value, is_wide ? 2 : 1);
+    bytes += encode_bgp_integer(term.value, is_wide ? 2 : 1);
   }
   return bytes;
 }
@@ -249,6 +272,18 @@ std::optional<std::pair<uint8_t, std::string_view>> take_triple(std::string_view
   return triple;
 }
 
+// An invalid mode is ignored (RFC 7911, 4).
+void parse_add_path_modes(std::string_view entries, BgpOpen& open) {
+  for (; entries.size() >= 4; entries.remove_prefix(4)) {
+    const auto mode = static_cast<uint8_t>(entries[3]);
+    for (const bool is_ipv6 : {false, true}) {
+      if (entries.starts_with(encode_family(is_ipv6)) &&
+          mode <= (kBgpReceivesPaths | kBgpSendsPaths))
+        open.add_path_modes[is_ipv6] = mode;
+    }
+  }
+}
+
 BgpResult<void> parse_capabilities(std::string_view input, BgpOpen& open) {
   while (!input.empty()) {
     const auto capability = take_triple(input);
@@ -262,6 +297,8 @@ BgpResult<void> parse_capabilities(std::string_view input, BgpOpen& open) {
     } else if (code == kFourOctetAsnCapability && value.size() == 4) {
       open.has_four_octet_asn = true;
       open.asn = Asn{decode_integer(value)};
+    } else if (code == kAddPathCapability) {
+      parse_add_path_modes(value, open);
     }
   }
   return {};
@@ -309,7 +346,8 @@ BgpResult<BgpOpen> parse_bgp_open(std::string_view body) {
     return reject_open(kMalformedOpen, "the OPEN's parameter length is wrong");
   }
   if (body[0] != kVersion) {
-    return reject_open(kUnsupportedVersion, "the version is not 4", encode_integer(kVersion, 2));
+    return reject_open(kUnsupportedVersion, "the version is not 4",
+                       encode_bgp_integer(kVersion, 2));
   }
   BgpOpen open{.asn = Asn{decode_integer(body.substr(1, 2))},
                .hold_time = std::chrono::seconds(decode_integer(body.substr(3, 2))),
@@ -360,9 +398,9 @@ std::string encode_bgp_open(const BgpOpen& open) {
   const std::string marker =
       open.has_extended_lengths ? encode_octets({UINT8_MAX, kExtendedLengthParameter}) : "";
   return encode_message(BgpMessageType::kOpen, encode_octets({kVersion}) +
-                                                   encode_integer(short_asn, 2) +
-                                                   encode_integer(open.hold_time.count(), 2) +
-                                                   encode_integer(open.router_id, 4) + marker +
+                                                   encode_bgp_integer(short_asn, 2) +
+                                                   encode_bgp_integer(open.hold_time.count(), 2) +
+                                                   encode_bgp_integer(open.router_id, 4) + marker +
                                                    prepend_length(parameters, length_size));
 }
 
@@ -401,35 +439,46 @@ FlowNlri encode_flow_nlri(const TrafficFilter& filter, const std::optional<Prefi
   nlri += encode_tcp_flags(vector, filter.pattern.tcp_flags);
   nlri += encode_packet_length(filter);
   nlri += encode_fragment_condition(get_fragment_condition(filter));
-  if (nlri.size() < kMinLongNlriSize) return {is_ipv6, prepend_length(nlri)};
-  return {is_ipv6, encode_integer(0xf000 | nlri.size(), 2) + nlri};
+  if (nlri.size() < kMinLongNlriSize) return {prepend_length(nlri), filter.destination};
+  return {encode_bgp_integer(0xf000 | nlri.size(), 2) + nlri, filter.destination};
 }
 
-std::string encode_flow_announcement(const FlowNlri& nlri, FlowAction action, const BgpPath& path) {
+std::string encode_flow_announcement(const FlowSpecPath& path, const FlowSpecAttributes& attributes,
+                                     const BgpOrigin& origin) {
   // This attribute comes first (RFC 7606). It has an empty next hop and a reserved octet.
-  std::string attributes = encode_attribute(
-      kReachableNlri, encode_afi(nlri.is_ipv6) + encode_octets({kFlowSpecSafi, 0, 0}) + nlri.bytes);
-  attributes += encode_attribute(kOrigin, encode_octets({0}));
-  if (path.external_local_asn) {
-    attributes += encode_attribute(
-        kAsPath, encode_octets({kAsSequence, 1}) + encode_integer(path.external_local_asn->value,
-                                                                  path.has_four_octet_asn ? 4 : 2));
+  std::string bytes =
+      encode_attribute(kReachableNlri, encode_family(path.nlri.is_ipv6()) + encode_octets({0, 0}) +
+                                           encode_path(path));
+  bytes += encode_attribute(kOrigin, encode_octets({0}));
+  if (origin.external_local_asn) {
+    bytes += encode_attribute(kAsPath, encode_octets({kAsSequence, 1}) +
+                                           encode_bgp_integer(origin.external_local_asn->value,
+                                                              origin.has_four_octet_asn ? 4 : 2));
   } else {
-    attributes += encode_attribute(kAsPath, "");
-    attributes += encode_attribute(kLocalPreference, encode_integer(kDefaultLocalPreference, 4));
+    bytes += encode_attribute(kAsPath, "");
+    bytes += encode_attribute(kLocalPreference, encode_bgp_integer(kDefaultLocalPreference, 4));
   }
-  attributes += encode_attribute(kCommunities, encode_integer(kNoAdvertiseCommunity, 4));
-  if (!action) return encode_update(attributes);
-  attributes += encode_attribute(
-      kExtendedCommunities,
-      encode_integer(action->is_packet_rate ? kPacketRateAction : kByteRateAction, 2) +
-          encode_integer(0, 2) + encode_integer(std::bit_cast<uint32_t>(action->units_per_s), 4));
-  return encode_update(attributes);
+  std::set<std::string> extended = attributes.communities.extended;
+  if (const FlowAction& rate = attributes.rate) {
+    extended.insert(
+        encode_bgp_integer(rate->is_packet_rate ? kPacketRateAction : kByteRateAction, 2) +
+        encode_bgp_integer(0, 2) +
+        encode_bgp_integer(std::bit_cast<uint32_t>(rate->units_per_s), 4));
+  }
+  return encode_update(
+      bytes + encode_communities(kCommunities, attributes.communities.standard) +
+      encode_communities(kExtendedCommunities, extended) +
+      encode_communities(kIpv6ExtendedCommunities, attributes.communities.ipv6_extended) +
+      encode_communities(kLargeCommunities, attributes.communities.large));
 }
 
-std::string encode_flow_withdrawal(const FlowNlri& nlri) {
-  return encode_update(encode_attribute(
-      kUnreachableNlri, encode_afi(nlri.is_ipv6) + encode_octets({kFlowSpecSafi}) + nlri.bytes));
+std::string encode_flow_withdrawal(const FlowSpecPath& path) {
+  return encode_update(
+      encode_attribute(kUnreachableNlri, encode_family(path.nlri.is_ipv6()) + encode_path(path)));
+}
+
+std::string encode_end_of_rib(bool is_ipv6) {
+  return encode_update(encode_attribute(kUnreachableNlri, encode_family(is_ipv6)));
 }
 
 }  // namespace bifrost

@@ -11,16 +11,31 @@ constexpr uint8_t kStateMachineError = 5;
 
 }  // namespace
 
-BgpSession::BgpSession(EventLoop& loop, BgpOpen local_open, std::chrono::seconds max_hold_time,
+// The speaker can freeze, be killed just before its hold time ends, reconnect just before the
+// restart time ends, and freeze again before End-of-RIB. A further restart deletes stale routes
+// (RFC 4724).
+Duration BgpTimers::get_max_retention() const {
+  if (restart_time == 0s) return max_hold_time;
+  return std::max<Duration>(max_hold_time, 2 * hold_time + restart_time + kEndOfRibDelay);
+}
+
+BgpSession::BgpSession(EventLoop& loop, Asn local_asn, uint32_t router_id, BgpTimers timers,
                        BgpRouter router, StreamFactory create_stream, StateHandler on_change)
     : loop_(loop),
-      local_open_(local_open),
-      max_hold_time_(max_hold_time),
+      local_open_{.asn = local_asn,
+                  .hold_time = timers.hold_time,
+                  .router_id = router_id,
+                  .has_four_octet_asn = true,
+                  .has_ipv4_flowspec = true,
+                  .has_ipv6_flowspec = true,
+                  .restart_time = timers.restart_time},
+      max_hold_time_(timers.max_hold_time),
       router_(std::move(router)),
       create_stream_(std::move(create_stream)),
       on_change_(std::move(on_change)),
       established_gauge_(get_gauge("bgp_session_established", "1 while the session is established",
                                    {{"router", to_string(router_.address)}})) {
+  if (router_.offers_add_path) local_open_.add_path_modes = {kBgpSendsPaths, kBgpSendsPaths};
   connect_to_router();
 }
 
@@ -43,10 +58,12 @@ void BgpSession::close_session(const std::string& cause) {
   state_ = State::kIdle;
   established_gauge_.Set(0);
   stream_.reset();
+  table_.clear();
+  end_of_rib_timer_.cancel();
   hold_timer_.cancel();
   keepalive_timer_.cancel();
   reconnect_timer_ = loop_.schedule(kReconnectDelay, [this] { connect_to_router(); });
-  on_change_(*this, state);
+  on_change_(state);
 }
 
 std::string BgpSession::describe_failure() const {
@@ -76,8 +93,10 @@ size_t BgpSession::handle_input(std::string_view input) {
 BgpResult<void> BgpSession::handle_message(const BgpMessage& message) {
   if (message.type == BgpMessageType::kNotification) {
     const BgpNotification notification = parse_bgp_notification(message.body);
-    if (notification.code == kBgpOpenError && notification.subcode == kBgpUnacceptableHoldTime) {
+    if (notification.code == kBgpOpenError && notification.subcode == kBgpUnacceptableHoldTime &&
+        local_open_.hold_time < max_hold_time_) {
       local_open_.hold_time = max_hold_time_;
+      local_open_.restart_time = 0s;
     }
     close_session(notification.description);
     return {};
@@ -92,12 +111,7 @@ BgpResult<void> BgpSession::handle_message(const BgpMessage& message) {
     state_ = State::kOpenConfirm;
     send_keepalive();
   } else if (state_ == State::kOpenConfirm && message.type == BgpMessageType::kKeepalive) {
-    state_ = State::kEstablished;
-    established_gauge_.Set(1);
-    last_failure_.clear();
-    spdlog::info("established the BGP session with {}, hold time {} s", router_.address,
-                 to_seconds(hold_time_));
-    on_change_(*this, {});
+    handle_establishment();
   } else if (state_ != State::kEstablished || message.type == BgpMessageType::kOpen) {
     // The states have the values of the subcodes in RFC 6608.
     return tl::make_unexpected(BgpNotification{kStateMachineError, static_cast<uint8_t>(state_),
@@ -105,6 +119,20 @@ BgpResult<void> BgpSession::handle_message(const BgpMessage& message) {
   }
   restart_hold_timer();
   return {};
+}
+
+void BgpSession::handle_establishment() {
+  state_ = State::kEstablished;
+  established_gauge_.Set(1);
+  last_failure_.clear();
+  spdlog::info("established the BGP session with {}, hold time {} s", router_.address,
+               to_seconds(hold_time_));
+  end_of_rib_timer_ = loop_.schedule(BgpTimers::kEndOfRibDelay, [this] {
+    for (const bool is_ipv6 : {false, true}) {
+      if (get_families()[is_ipv6].is_enabled) stream_->write(encode_end_of_rib(is_ipv6));
+    }
+  });
+  on_change_({});
 }
 
 void BgpSession::send_keepalive() {
@@ -124,20 +152,44 @@ void BgpSession::restart_hold_timer() {
       hold_time_, [this] { send_notification({kHoldTimerExpired, 0, "the hold timer expired"}); });
 }
 
-bool BgpSession::can_announce(bool is_ipv6) const {
-  return is_established() &&
-         (is_ipv6 ? peer_open_.has_ipv6_flowspec : peer_open_.has_ipv4_flowspec);
+FlowSpecFamilies BgpSession::get_families() const {
+  if (!is_established()) return {};
+  const auto has_path_ids = [&](bool is_ipv6) {
+    return router_.offers_add_path && (peer_open_.add_path_modes[is_ipv6] & kBgpReceivesPaths) != 0;
+  };
+  return {{{peer_open_.has_ipv4_flowspec, has_path_ids(false)},
+           {peer_open_.has_ipv6_flowspec, has_path_ids(true)}}};
 }
 
-void BgpSession::announce_flow(const FlowNlri& nlri, FlowAction action) {
-  if (!can_announce(nlri.is_ipv6)) return;
-  BgpPath path{.has_four_octet_asn = peer_open_.has_four_octet_asn};
-  if (router_.asn != local_open_.asn) path.external_local_asn = local_open_.asn;
-  stream_->write(encode_flow_announcement(nlri, action, path));
+// An exemption is announced before its limit and withdrawn after it, so no rule is ever wider than
+// its filter. A new route precedes the withdrawal of the one that it replaces, if both fit.
+void BgpSession::set_table(FlowSpecTable table, size_t max_route_count) {
+  const FlowSpecTable previous = std::exchange(table_, std::move(table));
+  std::vector<FlowSpecPath> withdrawals;
+  for (const bool is_limit : {true, false}) {
+    for (const auto& [path, attributes] : previous) {
+      if (attributes.rate.has_value() == is_limit && !table_.contains(path))
+        withdrawals.push_back(path);
+    }
+  }
+  const bool announces_first = table_.size() + withdrawals.size() <= max_route_count;
+  if (announces_first) announce_changes(previous);
+  for (const FlowSpecPath& path : withdrawals) stream_->write(encode_flow_withdrawal(path));
+  if (!announces_first) announce_changes(previous);
 }
 
-void BgpSession::withdraw_flow(const FlowNlri& nlri) {
-  if (can_announce(nlri.is_ipv6)) stream_->write(encode_flow_withdrawal(nlri));
+void BgpSession::announce_changes(const FlowSpecTable& previous) {
+  BgpOrigin origin{.has_four_octet_asn = peer_open_.has_four_octet_asn};
+  if (router_.asn != local_open_.asn) origin.external_local_asn = local_open_.asn;
+  for (const bool is_limit : {false, true}) {
+    for (const auto& [path, attributes] : table_) {
+      const auto entry = previous.find(path);
+      if (attributes.rate.has_value() == is_limit &&
+          (entry == previous.end() || entry->second != attributes)) {
+        stream_->write(encode_flow_announcement(path, attributes, origin));
+      }
+    }
+  }
 }
 
 }  // namespace bifrost

@@ -1,9 +1,11 @@
 // One outgoing BGP session, which reconnects by itself and ignores the routes that it receives.
 // Keepalives come from the loop that expires leases, so if that loop stops, the router's hold timer
-// ends the session and with it every rule.
+// ends the session and with it every rule. If the connection closes instead, a router with graceful
+// restart keeps the routes for the restart time.
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "common/metrics.h"
@@ -16,28 +18,48 @@ struct BgpRouter {
   Endpoint address;
   Asn asn;
   TcpConnectOptions tcp;
+  bool offers_add_path = false;
 };
+
+struct BgpTimers {
+  // Lets a restarted enforcer set its rules before the router removes the stale routes.
+  static constexpr Duration kEndOfRibDelay = 500ms;
+
+  std::chrono::seconds hold_time = 9s;
+  // For a router that refuses `hold_time`. Such a session has no graceful restart.
+  std::chrono::seconds max_hold_time = 30s;
+  std::chrono::seconds restart_time = 10s;  // 0: no graceful restart.
+
+  // The longest time for which a router keeps a route that the speaker no longer maintains.
+  Duration get_max_retention() const;
+};
+
+struct FlowSpecFamily {
+  bool is_enabled = false;
+  bool has_path_ids = false;
+};
+using FlowSpecFamilies = std::array<FlowSpecFamily, 2>;  // IPv4 and IPv6.
+using FlowSpecTable = std::map<FlowSpecPath, FlowSpecAttributes>;
 
 class BgpSession {
  public:
   using StreamFactory = std::function<std::unique_ptr<TcpStream>(const BgpRouter& router)>;
   // Receives success when the session is established, and the cause when it or an attempt ends.
-  using StateHandler = std::function<void(BgpSession& session, const Result<>& state)>;
+  using StateHandler = std::function<void(const Result<>& state)>;
 
-  // Offers `max_hold_time` once the router has refused the hold time of `local_open`.
-  BgpSession(EventLoop& loop, BgpOpen local_open, std::chrono::seconds max_hold_time,
-             BgpRouter router, StreamFactory create_stream, StateHandler on_change);
+  BgpSession(EventLoop& loop, Asn local_asn, uint32_t router_id, BgpTimers timers, BgpRouter router,
+             StreamFactory create_stream, StateHandler on_change);
 
-  const Endpoint& get_router_address() const { return router_.address; }
   bool is_established() const { return state_ == State::kEstablished; }
   // Requires that the session is not established.
   std::string describe_failure() const;
-  // True if the session is established with that address family.
-  bool can_announce(bool is_ipv6) const;
+  // None is enabled unless the session is established.
+  FlowSpecFamilies get_families() const;
+  const FlowSpecTable& get_table() const { return table_; }
 
-  // Both do nothing unless the session can announce the route.
-  void announce_flow(const FlowNlri& nlri, FlowAction action);
-  void withdraw_flow(const FlowNlri& nlri);
+  // Sends the differences to the previous table. Requires that `table` agrees with get_families().
+  // The router holds at most `max_route_count` routes meanwhile, if both tables fit that.
+  void set_table(FlowSpecTable table, size_t max_route_count);
 
  private:
   enum class State { kIdle, kOpenSent, kOpenConfirm, kEstablished };
@@ -47,6 +69,8 @@ class BgpSession {
   void send_notification(const BgpNotification& notification);
   size_t handle_input(std::string_view input);
   BgpResult<void> handle_message(const BgpMessage& message);
+  void handle_establishment();
+  void announce_changes(const FlowSpecTable& previous);
   void send_keepalive();
   void restart_hold_timer();
 
@@ -60,11 +84,13 @@ class BgpSession {
   State state_ = State::kIdle;
   BgpOpen peer_open_;
   Duration hold_time_{};
+  FlowSpecTable table_;  // What the current connection has announced.
   std::string last_failure_;
   std::unique_ptr<TcpStream> stream_;
   Timer reconnect_timer_;
   Timer hold_timer_;
   Timer keepalive_timer_;
+  Timer end_of_rib_timer_;
   TimePoint last_drain_time_;
 };
 

@@ -10,6 +10,7 @@
 
 #include "common/result.h"
 #include "lease/rule.h"
+#include "lease/rule_scope.h"
 
 namespace bifrost {
 
@@ -22,6 +23,7 @@ struct DataPlaneTraits {
   std::function<size_t(const TrafficFilter&)> get_rule_cost;
   // The directions in which a rule drops packets before a probe on the router can count them.
   std::set<Direction> hidden_drop_directions;
+  RuleScopes scopes;  // Only for a router-wide back end.
 };
 
 template <typename Value>

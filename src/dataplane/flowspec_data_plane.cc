@@ -1,50 +1,43 @@
 #include "dataplane/flowspec_data_plane.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace bifrost {
-namespace {
-
-// Allowance for a router to act on an expired hold timer and to update its hardware.
-constexpr Duration kRouterRemovalDelay = 20s;
-
-void announce_changes(BgpSession& session, const FlowRoutes& previous, const FlowRoutes& routes) {
-  for (const bool is_limit : {false, true}) {
-    for (const auto& [nlri, action] : routes) {
-      const auto entry = previous.find(nlri);
-      if (action.has_value() == is_limit && (entry == previous.end() || entry->second != action)) {
-        session.announce_flow(nlri, action);
-      }
-    }
-  }
-}
-
-}  // namespace
 
 DataPlaneTraits FlowSpecDataPlane::get_traits() const {
-  return {.is_router_wide = true,
-          .confirms_rules = false,
-          .removal_delay = config_.max_hold_time + kRouterRemovalDelay,
-          .features = get_flowspec_features(config_.routes),
-          .get_rule_cost = count_required_routes};
+  DataPlaneTraits traits{.is_router_wide = true,
+                         .confirms_rules = false,
+                         .removal_delay = config_.get_removal_delay(),
+                         .features = get_flowspec_features(config_.routes),
+                         .get_rule_cost = count_required_routes};
+  for (const auto& [name, scope] : config_.scopes) {
+    for (const LinkId& link : scope.links)
+      traits.scopes[link] = {.name = name, .has_directions = scope.interface_set.has_value()};
+  }
+  for (const LinkId& link : list_link_ids(config_.redirects))
+    traits.scopes[link] = {.name = link, .is_redirect = true};
+  return traits;
+}
+
+std::optional<std::vector<LinkId>> FlowSpecDataPlane::list_links() const {
+  if (config_.scopes.contains({})) return std::nullopt;
+  return list_link_ids(get_traits().scopes);
 }
 
 void FlowSpecDataPlane::start(AvailabilityHandler on_change) {
   on_change_ = std::move(on_change);
-  const BgpOpen open{.asn = config_.local_asn,
-                     .hold_time = config_.hold_time,
-                     .router_id = config_.router_id,
-                     .has_four_octet_asn = true,
-                     .has_ipv4_flowspec = true,
-                     .has_ipv6_flowspec = true};
-  for (const BgpRouter& router : config_.routers) {
-    sessions_.emplace_back(loop_, open, config_.max_hold_time, router, create_stream_,
-                           std::bind_front(&FlowSpecDataPlane::handle_session_change, this));
+  for (const FlowSpecRouter& router : config_.routers) {
+    sessions_.push_back(
+        {router,
+         std::make_unique<BgpSession>(
+             loop_, config_.local_asn, config_.router_id, config_.timers, router.peer,
+             create_stream_, std::bind_front(&FlowSpecDataPlane::handle_session_change, this))});
   }
 }
 
-void FlowSpecDataPlane::handle_session_change(BgpSession& session, const Result<>& state) {
-  if (std::ranges::none_of(sessions_, &BgpSession::is_established)) {
+void FlowSpecDataPlane::handle_session_change(const Result<>& state) {
+  if (std::ranges::none_of(sessions_, &BgpSession::is_established, &Session::bgp)) {
     rules_.clear();
     routes_.clear();
     callbacks_.clear();
@@ -52,11 +45,9 @@ void FlowSpecDataPlane::handle_session_change(BgpSession& session, const Result<
   }
   if (state) {
     // After a freeze, this can run before the enforcer has removed the expired rules.
-    are_routes_stale_ |= std::erase_if(rules_, [this](const auto& entry) {
-                           return entry.second.expiry <= loop_.now();
-                         }) > 0;
-    update_routes(&session);
-    announce_changes(session, {}, routes_);
+    std::erase_if(rules_, [this](const auto& entry) { return entry.second.expiry <= loop_.now(); });
+    are_routes_stale_ = true;
+    update_routes();
   }
   if (std::vector warnings = list_warnings(); state || warnings != reported_warnings_) {
     reported_warnings_ = std::move(warnings);
@@ -66,16 +57,25 @@ void FlowSpecDataPlane::handle_session_change(BgpSession& session, const Result<
 
 std::vector<std::string> FlowSpecDataPlane::list_warnings() const {
   std::vector<std::string> warnings;
-  for (const BgpSession& session : sessions_) {
-    const auto is_unannounced = [&](const auto& entry) {
-      return !session.can_announce(entry.first.filter.destination.address.is_ipv6);
+  for (const Session& session : sessions_) {
+    const FlowSpecFamilies families = session.bgp->get_families();
+    const auto is_unannounced = [&](const RuleMatch& match) {
+      return is_addressed(session, match) &&
+             !families[match.filter.destination.address.is_ipv6].is_enabled;
     };
-    if (!session.is_established()) {
-      warnings.push_back(session.describe_failure());
-    } else if (std::ranges::any_of(rules_, is_unannounced)) {
+    const auto lacks_path_ids = [&](const FlowSpecFamily& family) {
+      return session.router.peer.offers_add_path && family.is_enabled && !family.has_path_ids;
+    };
+    if (!session.bgp->is_established()) {
+      warnings.push_back(session.bgp->describe_failure());
+    } else if (std::ranges::any_of(rules_ | std::views::keys, is_unannounced)) {
       warnings.push_back(
           fmt::format("router {} lacks limits, because its session has no {} FlowSpec",
-                      session.get_router_address(), session.can_announce(false) ? "IPv6" : "IPv4"));
+                      session.router.peer.address, families[0].is_enabled ? "IPv6" : "IPv4"));
+    } else if (std::ranges::any_of(families, lacks_path_ids)) {
+      warnings.push_back(
+          fmt::format("router {} has add_path = true, but does not receive several FlowSpec paths",
+                      session.router.peer.address));
     }
   }
   return warnings;
@@ -83,22 +83,36 @@ std::vector<std::string> FlowSpecDataPlane::list_warnings() const {
 
 std::string FlowSpecDataPlane::describe_bypass(const RuleMatch& match) const {
   const auto rule = rules_.find(match);
-  return rule == rules_.end() ? "" : describe_route_excess(rule->second);
+  if (rule == rules_.end()) return "";
+  const std::string excess = describe_route_excess(rule->second);
+  if (!has_raised_route(match)) return excess;
+  return excess + (excess.empty() ? "" : "; ") +
+         "another scope needs the same route with a higher rate, which applies without add_path";
+}
+
+bool FlowSpecDataPlane::has_raised_route(const RuleMatch& match) const {
+  const auto scope = routes_.find({match.direction, match.link});
+  if (scope == routes_.end()) return false;
+  const std::vector<Prefix>& sources = match.filter.pattern.sources;
+  const auto route = scope->second.find(encode_flow_nlri(
+      match.filter, sources.empty() ? std::nullopt : std::optional(sources.front())));
+  if (route == scope->second.end()) return false;
+  return std::ranges::any_of(sessions_, [&](const Session& session) {
+    const auto shared = session.bgp->get_table().find({route->first});
+    return is_addressed(session, match) && shared != session.bgp->get_table().end() &&
+           shared->second.rate != route->second.rate;
+  });
 }
 
 void FlowSpecDataPlane::set_rule(const Rule& rule, Callback on_done) {
-  const TrafficFilter& filter = rule.match.filter;
-  Result<> result;
-  if (can_announce(filter)) {
+  const Result<> result = check_match(rule.match);
+  if (result) {
     const auto previous = rules_.find(rule.match);
     are_routes_stale_ |= previous == rules_.end() || previous->second.rate != rule.rate ||
                          previous->second.classes != rule.classes ||
                          previous->second.bit_rate != rule.bit_rate ||
                          previous->second.mean_length != rule.mean_length;
     rules_[rule.match] = rule;
-  } else {
-    result = make_error(ErrorCode::kUnavailable, "no router accepts {} FlowSpec",
-                        filter.destination.address.is_ipv6 ? "IPv6" : "IPv4");
   }
   post_callback([result, on_done = std::move(on_done)] { on_done(result); });
 }
@@ -109,39 +123,42 @@ void FlowSpecDataPlane::remove_rule(const RuleMatch& match, Callback on_done) {
 }
 
 void FlowSpecDataPlane::list_rules(ListCallback on_done) {
-  are_routes_stale_ |= std::erase_if(rules_, [this](const auto& entry) {
-                         return !can_announce(entry.first.filter);
-                       }) > 0;
+  are_routes_stale_ |=
+      std::erase_if(rules_, [this](const auto& entry) { return !check_match(entry.first); }) > 0;
   std::vector<Rule> rules;
   rules.reserve(rules_.size());
   for (const auto& [match, rule] : rules_) rules.push_back(rule);
   post_callback([rules = std::move(rules), on_done = std::move(on_done)] { on_done(rules); });
 }
 
-bool FlowSpecDataPlane::can_announce(const TrafficFilter& filter) const {
-  return std::ranges::any_of(sessions_, [&](const auto& session) {
-    return session.can_announce(filter.destination.address.is_ipv6);
-  });
+bool FlowSpecDataPlane::is_addressed(const Session& session, const RuleMatch& match) const {
+  return config_.redirects.contains(match.link) || session.router.has_scope(match.link);
 }
 
-// An exemption is announced before its limit and withdrawn after it, so no rule is ever wider than
-// its filter. A new route precedes the withdrawal of the one that it replaces, if both fit.
-void FlowSpecDataPlane::update_routes(const BgpSession* skipped_session) {
-  if (!std::exchange(are_routes_stale_, false)) return;
-  const FlowRoutes previous = std::exchange(routes_, build_flow_routes(rules_, config_.routes));
-  std::vector<FlowNlri> withdrawals;
-  for (const bool is_limit : {true, false}) {
-    for (const auto& [nlri, action] : previous) {
-      if (action.has_value() == is_limit && !routes_.contains(nlri)) withdrawals.push_back(nlri);
-    }
+Result<> FlowSpecDataPlane::check_match(const RuleMatch& match) const {
+  const bool is_ipv6 = match.filter.destination.address.is_ipv6;
+  const char* family = is_ipv6 ? "IPv6" : "IPv4";
+  const auto redirect = config_.redirects.find(match.link);
+  if (redirect == config_.redirects.end() && !config_.scopes.contains(match.link))
+    return make_input_error("the link is in none of dataplane.scopes");
+  if (redirect != config_.redirects.end() && !redirect->second.get_action(is_ipv6))
+    return make_input_error("the redirect to link {} has no {} next hop", match.link, family);
+  if (std::ranges::any_of(sessions_, [&](const Session& session) {
+        return is_addressed(session, match) && session.bgp->get_families()[is_ipv6].is_enabled;
+      })) {
+    return {};
   }
-  const bool announces_first =
-      routes_.size() + withdrawals.size() <= config_.routes.max_route_count;
-  for (BgpSession& session : sessions_) {
-    if (&session == skipped_session) continue;
-    if (announces_first) announce_changes(session, previous, routes_);
-    for (const FlowNlri& nlri : withdrawals) session.withdraw_flow(nlri);
-    if (!announces_first) announce_changes(session, previous, routes_);
+  return make_error(ErrorCode::kUnavailable, "no router{} accepts {} FlowSpec",
+                    match.link.value.empty() ? "" : " for " + match.link.value, family);
+}
+
+void FlowSpecDataPlane::update_routes() {
+  if (!std::exchange(are_routes_stale_, false)) return;
+  routes_ = build_scope_routes(rules_, config_);
+  for (const Session& session : sessions_) {
+    session.bgp->set_table(
+        build_session_table(routes_, config_, session.router, session.bgp->get_families()),
+        config_.routes.max_route_count);
   }
 }
 

@@ -9,7 +9,6 @@ namespace {
 
 constexpr Duration kReplyTimeout = 5s;
 constexpr Duration kMinReconnectDelay = 50ms;
-constexpr Duration kMaxReconnectDelay = 1s;
 // Allowance for the granularity of the router's expiry timer.
 constexpr Duration kRemovalDelay = 2s;
 // The two clocks' rates are assumed to differ by at most 1 part in this many.

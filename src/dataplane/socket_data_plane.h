@@ -14,6 +14,8 @@ namespace bifrost {
 
 class SocketDataPlane final : public DataPlane {
  public:
+  static constexpr Duration kMaxReconnectDelay = 1s;
+
   using StreamFactory = std::function<std::unique_ptr<TcpStream>()>;
 
   SocketDataPlane(EventLoop& loop, StreamFactory create_stream)

@@ -55,7 +55,8 @@ EnforcerService::EnforcerService(EventLoop& loop, Transport& transport, DataPlan
       links_(data_plane.list_links()),
       nonce_key_(generate_nonce_key(loop)),
       startup_deadline_(loop.now() + kStartupTimeout),
-      table_({max_rules, traits_.is_router_wide, traits_.removal_delay, traits_.get_rule_cost}),
+      table_({max_rules, traits_.is_router_wide, traits_.removal_delay, traits_.get_rule_cost,
+              traits_.scopes}),
       synchronizer_(loop, data_plane, table_, [this] { schedule_processing(); }),
       rule_gauge_(get_gauge("enforcer_rules", "Rules that the enforcer's leases need")),
       readiness_gauge_(get_gauge("data_plane_ready", "1 while the data plane is available")) {
@@ -374,6 +375,13 @@ void EnforcerService::add_whole_table(TimePoint now, wire::EnforcerStatus& statu
   status.mutable_final_drop_counts()->insert(counts.begin(), counts.end());
   for (const auto& [lease_id, count] : synchronizer_.list_inherited_drop_counts()) {
     if (count > 0) (*status.mutable_final_drop_counts())[lease_id] = count;
+  }
+  for (const std::set<LinkId>& scope : list_scope_links(traits_.scopes)) {
+    wire::EnforcerStatus::LinkList& links = *status.add_scopes();
+    for (const LinkId& link : scope) links.add_ids(link.value);
+  }
+  for (const auto& [link, scope] : traits_.scopes) {
+    if (scope.is_redirect) status.add_redirect_links(link.value);
   }
   if (!links_) return;
   wire::EnforcerStatus::LinkList& links = *status.mutable_links();

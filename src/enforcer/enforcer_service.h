@@ -34,6 +34,11 @@ class EnforcerService {
   void attach_counter_storage(const wire::StoredDropCounters& stored,
                               RuleSynchronizer::StoreFunction store);
 
+  // Call before the loop runs.
+  void attach_lease_storage(wire::StoredLeases stored, LeaseSnapshot::StoreFunction store) {
+    synchronizer_.attach_lease_storage(std::move(stored), std::move(store));
+  }
+
   // Fails while the data plane is unavailable.
   Result<> check_health() const { return synchronizer_.get_readiness(); }
 

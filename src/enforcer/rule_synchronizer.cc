@@ -192,6 +192,12 @@ void RuleSynchronizer::attach_counter_storage(const wire::StoredDropCounters& st
   ledger_.load_records(stored);
 }
 
+void RuleSynchronizer::attach_lease_storage(wire::StoredLeases stored,
+                                            LeaseSnapshot::StoreFunction store) {
+  if (table_.get_options().is_router_wide)
+    snapshot_.emplace(loop_, table_, std::move(stored), std::move(store));
+}
+
 DropCounter& RuleSynchronizer::get_drop_counter(const RuleMatch& match) {
   DropLedger::Counter& counter = drop_counters_[match];
   if (!counter) counter = std::make_shared<DropCounter>();
@@ -228,7 +234,7 @@ void RuleSynchronizer::record_lease_without_rule(const std::string& lease_id,
 
 void RuleSynchronizer::store_drop_counters() {
   has_unstored_end_ = false;
-  // A router-wide back end counts nothing, and restores no lease.
+  // A router-wide back end counts nothing.
   if (!store_counters_ || table_.get_options().is_router_wide) return;
   wire::StoredDropCounters counters = ledger_.encode_records();
   if (are_equal(counters, stored_counters_)) return;
@@ -242,6 +248,7 @@ uint64_t RuleSynchronizer::get_drop_counter_id(const RuleMatch& match) const {
 }
 
 void RuleSynchronizer::restore_leases(const std::vector<Rule>& rules) {
+  if (snapshot_) snapshot_->restore_leases();
   for (Rule rule : rules) {
     std::erase_if(rule.annotations, [&](const std::string& annotation) {
       const auto annotated = parse_annotation(annotation, rule.match);
@@ -316,6 +323,7 @@ void RuleSynchronizer::handle_listing(const std::vector<Rule>& rules) {
 
 void RuleSynchronizer::send_changes() {
   dirty_matches_.merge(table_.update_counting_rules((get_features() & kFeatureCountOnly) != 0));
+  if (snapshot_ && has_restored_leases_ && !dirty_matches_.empty()) snapshot_->store_leases();
   // The listing that ends an outage marks every match.
   if (!readiness_) return dirty_matches_.clear();
   if (has_unstored_end_) store_drop_counters();

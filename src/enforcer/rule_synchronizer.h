@@ -10,6 +10,7 @@
 #include "common/event_loop.h"
 #include "dataplane/data_plane.h"
 #include "enforcer/drop_ledger.h"
+#include "enforcer/lease_snapshot.h"
 #include "lease/lease_table.h"
 
 namespace bifrost {
@@ -25,6 +26,9 @@ class RuleSynchronizer {
   // A router's restart resets its counters. `store` runs after each listing that changed a count,
   // and when a lease ends or returns.
   void attach_counter_storage(const wire::StoredDropCounters& stored, StoreFunction store);
+
+  // Has no effect unless the data plane is router-wide, because the others store the leases.
+  void attach_lease_storage(wire::StoredLeases stored, LeaseSnapshot::StoreFunction store);
 
   void mark_dirty(const RuleMatch& match) { dirty_matches_.insert(match); }
   void send_changes();
@@ -99,6 +103,7 @@ class RuleSynchronizer {
   std::set<RuleMatch> updated_matches_;
   std::map<RuleMatch, DropLedger::Counter> drop_counters_;
   DropLedger ledger_;
+  std::optional<LeaseSnapshot> snapshot_;
   bool has_unstored_end_ = false;
   wire::StoredDropCounters stored_counters_;
   StoreFunction store_counters_;

@@ -240,6 +240,7 @@ void DecisionService::record_revocation(const wire::LeaseStatus& status, const s
     const auto limits_link = [&](const Lease& lease, wire::LeaseState state) {
       return is_live(state) && lease.requester == revoked->requester &&
              lease.match.link != revoked->match.link &&
+             enforcers_.get_decisions().has_shared_rules(lease.match.link, revoked->match.link) &&
              lease.match.filter.destination.overlaps(revoked->match.filter.destination);
     };
     std::ranges::move(enforcers_.list_leases(limits_link, enforcer.name),

@@ -36,8 +36,11 @@ struct LaterApproval {
 }  // namespace
 
 bool DecisionTable::has_shared_rules(const LinkId& left, const LinkId& right) const {
+  const auto has_both = [&](const std::set<LinkId>& links) {
+    return links.contains(left) && links.contains(right);
+  };
   return left == right || std::ranges::any_of(router_links_, [&](const auto& router) {
-           return router.second.contains(left) && router.second.contains(right);
+           return std::ranges::any_of(router.second, has_both);
          });
 }
 
@@ -55,9 +58,9 @@ bool DecisionTable::is_in_scope(const Lease& lease, wire::LeaseAction action,
              : is_same_incident || overlaps;
 }
 
-bool DecisionTable::set_router_links(const std::string& enforcer_name, std::set<LinkId> links) {
-  std::swap(router_links_[enforcer_name], links);
-  return router_links_[enforcer_name] != links;
+bool DecisionTable::set_router_links(const std::string& enforcer_name, LinkGroups groups) {
+  std::swap(router_links_[enforcer_name], groups);
+  return router_links_[enforcer_name] != groups;
 }
 
 bool DecisionTable::add_decision(const wire::Decision& decision, TimePoint now) {

@@ -3,7 +3,7 @@
 //
 //   approved         the same incident, link and direction, with the same or a narrower filter
 //   revoked          the same requester and link, with an overlapping destination. The links of a
-//                    router-wide enforcer count as one
+//                    router-wide enforcer's scope count as one
 //   revoked_all      the same requester on any link, with an overlapping destination or the same
 //                    incident
 //   incident_closed  the same incident
@@ -27,6 +27,7 @@
 #include <vector>
 
 #include "lease/lease.h"
+#include "lease/rule_scope.h"
 #include "lease/timed_filter.h"
 #include "proto/enforcer.pb.h"
 
@@ -46,8 +47,9 @@ class DecisionTable {
   bool add_decision(const wire::Decision& decision, TimePoint now);
   // Sets the duration of every hold, earlier ones included. Returns true if one has changed.
   bool set_hold_duration(Duration duration);
-  // Sets the links that each rule of a router-wide enforcer limits. Returns true for a change.
-  bool set_router_links(const std::string& enforcer_name, std::set<LinkId> links);
+  // Sets the groups of links that share a router-wide enforcer's rules. Returns true for a change.
+  bool set_router_links(const std::string& enforcer_name, LinkGroups groups);
+  bool has_shared_rules(const LinkId& left, const LinkId& right) const;
   bool contains(const wire::Decision& decision) const;
   bool has_revocation(Asn requester, uint64_t logical_time) const;
   bool is_closed(Asn requester, const std::string& incident_id) const {
@@ -98,7 +100,6 @@ class DecisionTable {
 
   using OperatorDecisions = std::map<Key, Scope, std::greater<>>;
 
-  bool has_shared_rules(const LinkId& left, const LinkId& right) const;
   bool is_in_scope(const Lease& lease, wire::LeaseAction action, const Lease& subject) const;
   // Newest first.
   std::ranges::subrange<OperatorDecisions::const_iterator> find_decisions(Asn requester) const;
@@ -114,7 +115,7 @@ class DecisionTable {
   OperatorDecisions operator_decisions_;
   std::map<Incident, std::optional<TimedFilter>> closed_incidents_;  // With the operator's close.
   std::map<Asn, std::deque<std::string>> closing_orders_;
-  std::map<std::string, std::set<LinkId>> router_links_;  // By enforcer name.
+  std::map<std::string, LinkGroups> router_links_;  // By enforcer name.
   uint64_t latest_logical_time_ = 0;
   std::optional<Duration> hold_duration_;  // Absent: each decision has its own.
 };

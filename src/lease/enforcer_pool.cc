@@ -12,6 +12,20 @@ namespace {
 constexpr Duration kHistoryInterval = 1s;
 constexpr Duration kMaxRestoredExpiryError = 100ms;
 
+// Empty unless the enforcer's configuration lacks `link`. `status` has the whole table.
+std::string describe_missing_link(const Link& link, const wire::EnforcerStatus& status) {
+  const bool is_missing = link.is_scrubber()
+                              ? std::ranges::count(status.redirect_links(), link.id.value) == 0
+                              : status.has_links() && link.probe &&
+                                    std::ranges::count(status.links().ids(), link.id.value) == 0;
+  if (!is_missing) return "";
+  const char* setting = link.is_scrubber()        ? "redirects"
+                        : status.is_router_wide() ? "scopes"
+                                                  : "links";
+  return fmt::format("link {} cannot be {}; add it to dataplane.{} and restart the enforcer",
+                     link.id, link.is_scrubber() ? "redirected to" : "limited", setting);
+}
+
 }  // namespace
 
 // Command ids start at a random value, because an enforcer may still answer the commands of this
@@ -85,16 +99,19 @@ void EnforcerPool::begin_whole_table(Enforcer& enforcer, const wire::EnforcerSta
   for (const auto& [lease_id, count] : status.final_drop_counts()) {
     enforcer.final_drop_counts.set_count(lease_id, count);
   }
-  decisions_.set_router_links(enforcer.node.name,
-                              status.is_router_wide() ? list_links(enforcer) : std::set<LinkId>());
+  LinkGroups scopes;
+  for (const wire::EnforcerStatus::LinkList& scope : status.scopes()) {
+    std::set<LinkId>& links = scopes.emplace_back();
+    for (const std::string& id : scope.ids()) links.insert({id});
+  }
+  decisions_.set_router_links(
+      enforcer.node.name,
+      status.is_router_wide() ? partition_links(list_links(enforcer), scopes) : LinkGroups());
   enforcer.missing_link_warnings.clear();
   for (const Link& link : links_) {
-    if (status.has_links() && link.enforcer_name == enforcer.node.name && link.probe &&
-        std::ranges::count(status.links().ids(), link.id.value) == 0) {
-      enforcer.missing_link_warnings.push_back(fmt::format(
-          "link {} cannot be limited; add it to dataplane.links and restart the enforcer",
-          link.id));
-    }
+    if (link.enforcer_name != enforcer.node.name) continue;
+    if (const std::string warning = describe_missing_link(link, status); !warning.empty())
+      enforcer.missing_link_warnings.push_back(warning);
   }
 }
 
@@ -523,7 +540,8 @@ void EnforcerPool::name_peers(const Enforcer& enforcer, wire::LeaseStatus& statu
 void EnforcerPool::add_affected_links(const Enforcer& enforcer, wire::LeaseStatus& status) const {
   if (!enforcer.view.is_router_wide || !is_live(status.state())) return;
   for (const Link& link : links_) {
-    if (link.enforcer_name == enforcer.node.name && link.id.value != status.limit().link()) {
+    if (link.enforcer_name == enforcer.node.name && link.id.value != status.limit().link() &&
+        decisions_.has_shared_rules(link.id, {status.limit().link()})) {
       status.add_other_affected_links(link.id.value);
     }
   }

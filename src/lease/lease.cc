@@ -198,6 +198,10 @@ bool has_rule(wire::LeaseState state) {
 }
 
 std::string to_string(const Lease& lease) {
+  if (lease.placement == wire::PLACEMENT_REDIRECT) {
+    return fmt::format("lease {} of {} (redirect of {} to link {})", lease.id, lease.requester,
+                       lease.match.filter.destination, lease.match.link);
+  }
   const std::string classes =
       lease.classes
           ? fmt::format(" plus {:g} verified and {:g} retransmitted",

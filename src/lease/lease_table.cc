@@ -38,6 +38,10 @@ wire::LeaseState select_state(const Lease& lease, wire::PolicyMode mode, LeaseVe
 
 }  // namespace
 
+Duration get_max_lease_lifetime(Duration removal_delay) {
+  return kMaxRuleLifetime - removal_delay - kRateHandoverTime;
+}
+
 std::optional<wire::LeaseStatus> LeaseTable::grant_lease(const LeaseGrant& grant, TimePoint now) {
   std::optional<wire::LeaseStatus> rejection = apply_grant(grant, now);
   const Asn requester = grant.lease.requester;
@@ -69,7 +73,7 @@ std::optional<wire::LeaseStatus> LeaseTable::apply_grant(const LeaseGrant& grant
   }
   const TimePoint nonce_time = std::min(grant.nonce_time, now);
   const Duration lifetime =
-      std::min(grant.lifetime, kMaxRuleLifetime - options_.removal_delay - kRateHandoverTime);
+      std::min(grant.lifetime, get_max_lease_lifetime(options_.removal_delay));
   if (nonce_time <= now - std::min(kNonceLifetime, lifetime)) {
     return make_refusal(lease, wire::REFUSAL_STALE_NONCE, "the nonce has expired");
   }
@@ -151,6 +155,12 @@ std::optional<wire::LeaseStatus> LeaseTable::admit_entry(Entry entry, TimePoint 
   const LeaseVerdict verdict = decisions_.get_verdict(entry.lease, now);
   entry.state = select_state(entry.lease, entry.mode, verdict, entry.needs_new_approval);
   auto final_status = get_final_status(entry.lease, verdict);
+  const bool is_redirect = entry.lease.placement == wire::PLACEMENT_REDIRECT;
+  if (!final_status && is_redirect != get_scope(entry.lease.match.link).is_redirect) {
+    final_status = make_refusal(entry.lease, wire::REFUSAL_UNSUPPORTED,
+                                is_redirect ? "the link has no entry in dataplane.redirects"
+                                            : "a link in dataplane.redirects hosts no limit");
+  }
   if (!final_status) final_status = reserve_capacity(entry);
   if (final_status) {
     end_lease(*final_status);
@@ -279,7 +289,9 @@ void LeaseTable::set_min_rate(const std::string& lease_id, PacketRate min_rate, 
 }
 
 void LeaseTable::set_router_links(std::set<LinkId> links, TimePoint now) {
-  if (options_.is_router_wide && decisions_.set_router_links("", std::move(links))) {
+  if (options_.is_router_wide &&
+      decisions_.set_router_links(
+          "", partition_links(std::move(links), list_scope_links(options_.scopes)))) {
     apply_verdicts(now);
   }
 }
@@ -387,6 +399,7 @@ void LeaseTable::restore_leases(const Rule& rule, TimePoint now) {
     Entry entry{.lease = lease, .expiry = expiry};
     entry.first_grant_id = now.time_since_epoch().count();
     entry.lease.peer_scope.macs = rule.source_macs;
+    entry.lease.mean_length = rule.mean_length;
     infer_merged_ids(entry.lease, now);
     if (rule.classes) {
       entry.verified_sources =
@@ -455,7 +468,13 @@ RuleMatch LeaseTable::get_rule_match(const Lease& lease) const {
     filter.source_port = get_vector_definition(filter.vector, false).source_port;
     filter.vector = wire::VECTOR_UDP;
   }
-  return {.filter = filter};
+  const RuleScope scope = get_scope(lease.match.link);
+  return {scope.name, scope.has_directions ? lease.match.direction : wire::DIRECTION_IN, filter};
+}
+
+RuleScope LeaseTable::get_scope(const LinkId& link) const {
+  const auto scope = options_.scopes.find(link);
+  return scope == options_.scopes.end() ? RuleScope{} : scope->second;
 }
 
 RuleMatch LeaseTable::get_counting_match(const Lease& lease) const {

@@ -17,6 +17,7 @@
 
 #include "lease/decision_table.h"
 #include "lease/lease_entry.h"
+#include "lease/rule_scope.h"
 #include "lease/withdrawal_tombstones.h"
 
 namespace bifrost {
@@ -29,7 +30,11 @@ struct LeaseTableOptions {
   Duration removal_delay{};     // Longest time by which a rule can outlast its expiry.
   // How much of `max_rules` the rule for a filter uses. Null: 1.
   std::function<size_t(const TrafficFilter&)> get_rule_cost;
+  RuleScopes scopes;  // Only if `is_router_wide`.
 };
+
+// The longest lifetime with which a rule ends within kMaxRuleLifetime of its last renewal.
+Duration get_max_lease_lifetime(Duration removal_delay);
 
 struct LeaseGrant {
   Lease lease;
@@ -62,7 +67,7 @@ class LeaseTable {
   bool withdraw_lease(const std::string& lease_id, Asn requester, TimePoint nonce_time,
                       TimePoint now);
   void terminate_lease(const std::string& lease_id, const std::string& detail);
-  // Sets the links that each rule limits. Has no effect unless the data plane is router-wide.
+  // Sets the links that its rules can limit. Has no effect unless the data plane is router-wide.
   void set_router_links(std::set<LinkId> links, TimePoint now);
   void set_mode(const std::string& lease_id, wire::PolicyMode mode, TimePoint now);
   void set_peer_scope(const std::string& lease_id, PeerScope scope);
@@ -122,6 +127,7 @@ class LeaseTable {
   // Adds the lease's incident_id to the leases of the incidents that it lists as merged.
   void propagate_incident_id(const std::string& lease_id);
   void infer_merged_ids(Lease& lease, TimePoint now) const;
+  RuleScope get_scope(const LinkId& link) const;
   static RateGroup get_rate_group(const Lease& lease);
   void share_min_rate(const RateGroup& group);
   // Stores `entry` in the state that the decisions and its mode give it, or else ends it and

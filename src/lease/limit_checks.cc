@@ -26,6 +26,19 @@ Result<> check_placement(const Lease& lease, const Link& link, const std::vector
   return {};
 }
 
+// A redirect drops nothing, so it needs no probe and no evidence. It moves packets within the
+// member's own network, which no other member may decide.
+Result<> check_redirect(const Lease& lease, const std::vector<Link>& links) {
+  const auto link = std::ranges::find(links, lease.match.link, &Link::id);
+  if (link == links.end() || !link->is_scrubber() || lease.requester != link->owner_asn)
+    return make_input_error("{} has no scrubber at link {} here", lease.requester,
+                            lease.match.link);
+  if (link->enforcer_name.empty()) return make_input_error("link {} has no enforcer", link->id);
+  if (lease.match != RuleMatch{link->id, wire::DIRECTION_OUT, {lease.match.filter.destination}})
+    return make_input_error("a redirect must be outbound, and match only a destination");
+  return {};
+}
+
 // Only the requester knows that the peer of a member link has not sent the flood.
 bool accepts_member_link_limits(const Lease& lease, const Link& link, const Policy& policy) {
   return lease.requester == link.owner_asn ||
@@ -71,6 +84,11 @@ std::optional<wire::LeaseStatus> check_limit(const Lease& lease, const Roster& r
     return make_refusal(
         lease, wire::REFUSAL_FORBIDDEN,
         fmt::format("the roster does not let {} protect {}", lease.requester, destination));
+  }
+  if (lease.placement == wire::PLACEMENT_REDIRECT) {
+    const Result<> result = check_redirect(lease, links);
+    if (result) return std::nullopt;
+    return make_refusal(lease, wire::REFUSAL_FORBIDDEN, result.error().message);
   }
   const auto link = std::ranges::find(links, lease.match.link, &Link::id);
   const bool is_inbound = lease.match.direction == wire::DIRECTION_IN;

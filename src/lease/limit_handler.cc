@@ -88,7 +88,9 @@ void LimitHandler::handle_limit(const IncomingRequest& request, const wire::Limi
     command.mutable_grant()->add_replaceable_lease_ids(predecessor->id);
     return grant_lease(confirmed, std::move(command), on_done);
   }
-  if (limit.evidence().ages_ms().empty() || is_renewal) {
+  const bool is_redirect = lease->placement == wire::PLACEMENT_REDIRECT;
+  if (limit.evidence().ages_ms().empty() || is_renewal || is_redirect) {
+    command.mutable_grant()->set_has_evidence(is_redirect);
     return grant_lease(*lease, std::move(command), on_done);
   }
   if (auto refusal = check_new_limit(*lease, links_, policy_);

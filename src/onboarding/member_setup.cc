@@ -85,7 +85,14 @@ Result<std::string> add_link_to_enforcer(const path& directory, const LinkSetup&
   BIFROST_TRY(root);
   const auto type =
       root->get_table("dataplane").get_choice("type", {"nftables", "xdp", "flowspec", "socket"});
-  if (type == "nftables" || type == "xdp") {
+  if (setup.link.is_scrubber()) {
+    // Such a link hosts no limit, so it needs an enforcer only for a redirect.
+    const auto is_redirect = [&](const TomlTable& entry) {
+      return entry.get_name("link") == setup.link.id.value;
+    };
+    if (std::ranges::none_of(root->get_table("dataplane").get_tables("redirects"), is_redirect))
+      return "";
+  } else if (type == "nftables" || type == "xdp") {
     if (setup.interface.empty()) return "";
     BIFROST_ASSIGN(changes.emplace_back(), append_toml(config_file, format_enforcer_link(setup)));
   }
@@ -132,9 +139,7 @@ Result<FileChanges> add_link(const path& directory, LinkSetup setup) {
     BIFROST_ASSIGN(link.probe, choose_address(member, link.probe, Role::kProbe, free_port));
     BIFROST_TRY(add_probe(directory, member.asn, setup, changes));
   }
-  if (!link.is_scrubber()) {
-    BIFROST_ASSIGN(link.enforcer_name, add_link_to_enforcer(directory, setup, changes));
-  }
+  BIFROST_ASSIGN(link.enforcer_name, add_link_to_enforcer(directory, setup, changes));
   for (const ManagerAddress& manager : member.managers) {
     BIFROST_ASSIGN(
         changes.emplace_back(),

@@ -5,6 +5,9 @@ import contextlib
 import itertools
 import json
 import socket
+import time
+import tomllib
+from pathlib import Path
 
 import pytest
 
@@ -159,6 +162,23 @@ def test_changed_data_plane_removes_the_socket_routers_rules(namespace, start_la
     replace_data_plane(lab.get_enforcer(INGRESS_ASN), SETTINGS)
     wait_until(lambda: lab.read_history("rule")[-1]["action"] == "remove", 10)
     assert list_objects(namespace, "counter")
+
+
+@pytest.mark.parametrize("is_same_router", [False, True])
+def test_changed_address_removes_only_another_routers_rules(namespace, start_lab, is_same_router):
+    lab = start_lab(make_chain(flows=[make_flood()], alerts=[make_alert()]))
+    enforcer = lab.get_enforcer(INGRESS_ASN)
+    wait_for_leases(lab.get_manager(INGRESS_ASN), state="active")
+    config = tomllib.loads(Path(enforcer.command[-1]).read_text())
+    port = config["dataplane"]["address"].split(":")[1]
+    address = f"localhost:{port}" if is_same_router else "127.0.0.1:1"
+    replace_data_plane(enforcer, f'type = "socket"\naddress = "{address}"')
+    if is_same_router:
+        wait_until(lambda: "leads to the current router" in enforcer.read_log(), 10)
+        time.sleep(3)
+        assert lab.read_history("rule", action="remove") == []
+    else:
+        wait_until(lambda: lab.read_history("rule")[-1]["action"] == "remove", 10)
 
 
 def test_outbound_limit_applies_to_the_output_interface(namespace, start_lab):

@@ -18,5 +18,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       std::abort();
     }
   }
+  if (parse_community(input).value_or("1234").size() != 4 ||
+      parse_route_target(input).value_or("12345678").size() != 8 ||
+      parse_large_community(input).value_or("123456789012").size() != 12 ||
+      parse_interface_set(input).value_or(InterfaceSet{}).group_id >= 1 << 14) {
+    std::abort();
+  }
   return 0;
 }

@@ -59,8 +59,8 @@ TEST(EnforcerConfigTest, FlowSpecDefaultsToInternalSessionOnPort179) {
       parse_data_plane("type = 'FlowSpec'\nrouter_id = '192.0.2.9'\nrouters = [{address = '::1'}]")
           .value()
           .data_plane);
-  EXPECT_EQ(config.routers.at(0).address, (Endpoint{"::1", 179}));
-  EXPECT_EQ(config.routers.at(0).asn, Asn{64512});
+  EXPECT_EQ(config.routers.at(0).peer.address, (Endpoint{"::1", 179}));
+  EXPECT_EQ(config.routers.at(0).peer.asn, Asn{64512});
   EXPECT_EQ(config.local_asn, Asn{64512});
 }
 
@@ -79,9 +79,48 @@ TEST(EnforcerConfigTest, ReadsBgpPasswordAndKeepsAnExplicitHoldTime) {
   }
   ASSERT_TRUE(write_file_atomically(path, "\xEF\xBB\xBFtwo Words\r\n"));
   const auto config = std::get<FlowSpecConfig>(parse_data_plane(text).value().data_plane);
-  EXPECT_EQ(config.routers.at(0).tcp.md5_password, "two Words");
-  EXPECT_EQ(config.max_hold_time, 12s);
+  EXPECT_EQ(config.routers.at(0).peer.tcp.md5_password, "two Words");
+  EXPECT_EQ(config.timers.max_hold_time, 12s);
+  EXPECT_EQ(config.timers.get_max_retention(), 12s);  // No room for graceful restart.
   EXPECT_EQ(config.routes.max_route_count, 10);
+}
+
+TEST(EnforcerConfigTest, RejectsScopesAndReflectorsThatWouldBreakAPromise) {
+  const auto get_flowspec_error = [](const std::string& router, const std::string& settings) {
+    return get_error(parse_data_plane(fmt::format(
+        "type = 'flowspec'\nrouter_id = '192.0.2.9'\nrouters = [{{address = '::1'{}}}]\n{}", router,
+        settings)));
+  };
+  const auto format_scopes = [](const char* first, const char* second) {
+    return fmt::format("scopes = [{{name = 'a', links = 'x'{}}}, {{name = 'b'{}}}]", first, second);
+  };
+  const std::string reflector = ", reflector = true, client_retention_s = 48";
+  const std::string plain_scopes = format_scopes("", ", links = 'y'");
+  EXPECT_EQ(get_flowspec_error(reflector, ""), "");
+  EXPECT_EQ(get_flowspec_error("", plain_scopes), "");
+  EXPECT_EQ(get_flowspec_error(reflector, format_scopes(", communities = '1:1'",
+                                                        ", links = 'y', route_targets = '1:2'")),
+            "");
+  for (const auto& [router, settings, expected] : std::vector<std::array<std::string, 3>>{
+           {", reflector = true", "", "client_retention_s"},
+           {", client_retention_s = 9", "", "only with reflector"},
+           {", reflector = true, client_retention_s = 90", "", "by 42 s in all"},
+           {reflector, plain_scopes, "cannot recognize scope a"},
+           {", scopes = 'a'", plain_scopes, "no router has the scope b"},
+           {", scopes = 'c'", plain_scopes, "has no scope c"},
+           {"", format_scopes("", ", links = 'x'"), "link x is in two scopes"},
+           {"", format_scopes("", ""), "at least one link"},
+           {"", format_scopes("", ", links = 'y', interface_set = '1:1'"), "every scope or none"},
+           {"", format_scopes(", interface_set = '1:1'", ", links = 'y', interface_set = 'AS1:1'"),
+            "same interface_set"},
+           {"", "communities = ['65535:6']", "up to 65534"},
+           {"", "redirects = [{link = 's'}]", "either route_target or next_hops"},
+           {"", "redirects = [{link = 's', next_hops = ['::1', '::2']}]", "at most one address"},
+           {"", plain_scopes + "\nredirects = [{link = 'a', route_target = '1:1'}]",
+            "scope's link or name"}}) {
+    EXPECT_THAT(get_flowspec_error(router, settings),
+                testing::AllOf(HasSubstr("enforcer.toml:"), HasSubstr(expected)));
+  }
 }
 
 TEST(EnforcerConfigTest, RejectsIncompleteAndUnsafeSettings) {

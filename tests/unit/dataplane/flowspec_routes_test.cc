@@ -33,7 +33,7 @@ TEST(FlowRoutesTest, PathMtuErrorsHaveARouteOfTheirOwn) {
   EXPECT_EQ(count_required_routes(filter), 2);
   // The length, the destination, protocol 1, type 3 and code 4.
   const std::string bytes("\x0f\x01\x20\xc6\x12\x00\x01\x03\x81\x01\x07\x81\x03\x08\x81\x04", 16);
-  EXPECT_EQ(routes.at({false, bytes}).value().units_per_s,
+  EXPECT_EQ(routes.at({bytes, filter.destination}).value().units_per_s,
             routes.at(encode_flow_nlri(filter)).value().units_per_s);
 }
 

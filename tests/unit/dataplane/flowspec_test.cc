@@ -11,6 +11,8 @@ namespace {
 
 constexpr Asn kAsn{64512};
 constexpr BgpOpen kRouterOpen{kAsn, 90s, 2, true, true, true};
+// 10 s without flags, and the forwarding state of both families.
+constexpr const char* kRestartCapability = "40 0a 00 0a 00 01 85 80 00 02 85 80";
 
 std::string format_hex(std::string_view bytes) {
   return fmt::format("{:02x}", fmt::join(to_byte_span(bytes), " "));
@@ -18,6 +20,24 @@ std::string format_hex(std::string_view bytes) {
 
 std::string format_hex(const FlowNlri& nlri) {
   return format_hex(nlri.bytes);
+}
+
+Rule make_router_rule(const char* destination, TimePoint expiry) {
+  Rule rule = make_rule(destination, expiry);
+  rule.match.link = {};
+  return rule;
+}
+
+// As on a direct session without scopes.
+std::string encode_route(const FlowNlri& nlri, FlowAction rate) {
+  return encode_flow_announcement(
+      {nlri},
+      {rate, {.standard = {std::string(kNoAdvertiseCommunity), std::string(kNoLlgrCommunity)}}},
+      {});
+}
+
+std::string encode_withdrawal(const FlowNlri& nlri) {
+  return encode_flow_withdrawal({nlri});
 }
 
 TEST(BgpMessageTest, EncodesFlowComponentsInTypeOrder) {
@@ -57,7 +77,7 @@ TEST(BgpMessageTest, LargestRouteHasTwoOctetLengths) {
   const FlowNlri nlri = encode_flow_nlri(filter, host);
   ASSERT_EQ(nlri.bytes.size(), 2 + 0x103);
   EXPECT_THAT(format_hex(nlri), testing::StartsWith("f1 03 01 80"));
-  EXPECT_THAT(format_hex(encode_flow_withdrawal(nlri)),
+  EXPECT_THAT(format_hex(encode_withdrawal(nlri)),
               testing::HasSubstr("90 0f 01 08 00 02 85 f1 03"));
 }
 
@@ -94,8 +114,9 @@ TEST(BgpMessageTest, DescribesNotificationsInWords) {
 
 TEST(BgpMessageTest, OpenRoundTripsAndTruncationsNeverParse) {
   EXPECT_TRUE(rc::check([](uint32_t asn, uint8_t hold_time_s, bool has_ipv4, bool has_ipv6,
-                           bool is_extended) {
-    const BgpOpen open{Asn{asn}, 3s + 1s * hold_time_s, asn, true, has_ipv4, has_ipv6, is_extended};
+                           bool is_extended, uint8_t modes) {
+    BgpOpen open{Asn{asn}, 3s + 1s * hold_time_s, asn, true, has_ipv4, has_ipv6, is_extended};
+    open.add_path_modes = {static_cast<uint8_t>(modes % 4), static_cast<uint8_t>(modes / 64)};
     const std::string bytes = encode_bgp_open(open);
     const std::string_view body = parse_bgp_message(bytes).value().value().body;
     RC_ASSERT(parse_bgp_open(body).value() == open);
@@ -136,7 +157,7 @@ class FlowSpecTest : public testing::Test {
       loop_,
       {.local_asn = kAsn,
        .router_id = 1,
-       .routers = {{{"router", 0}, kAsn}, {{"router", 1}, kAsn}}},
+       .routers = {{{{"router", 0}, kAsn}}, {{{"router", 1}, kAsn}}}},
       [this](const BgpRouter& router) { return routers_[router.address.port].accept_stream(); }};
   bool is_available_ = false;
   std::vector<std::string> warnings_;
@@ -145,9 +166,9 @@ class FlowSpecTest : public testing::Test {
 TEST_F(FlowSpecTest, AnnouncesEachRuleOncePerSession) {
   establish_session(routers_[0]);
   ASSERT_TRUE(is_available_);
-  const Rule rule = make_rule("198.18.0.1", loop_.now() + 60s);
+  const Rule rule = make_router_rule("198.18.0.1", loop_.now() + 60s);
   const std::string announcement =
-      encode_flow_announcement(encode_flow_nlri(rule.match.filter), FlowRate{225 * 60}, {});
+      encode_route(encode_flow_nlri(rule.match.filter), FlowRate{225 * 60});
   EXPECT_TRUE(set_rule(rule));
   EXPECT_TRUE(set_rule(rule));
   EXPECT_EQ(routers_[0].take_received_bytes(), announcement);
@@ -158,7 +179,7 @@ TEST_F(FlowSpecTest, AnnouncesEachRuleOncePerSession) {
   data_plane_.remove_rule(rule.match, [](const Result<>& result) { EXPECT_TRUE(result); });
   loop_.run_for(1ms);
   EXPECT_EQ(routers_[1].take_received_bytes(),
-            encode_flow_withdrawal(encode_flow_nlri(rule.match.filter)));
+            encode_withdrawal(encode_flow_nlri(rule.match.filter)));
   loop_.run_for(1s);
   EXPECT_EQ(establish_session(routers_[0]), "");
   EXPECT_EQ(get_gauge("bgp_session_established", "", {{"router", "router:0"}}).Value(), 1);
@@ -166,35 +187,47 @@ TEST_F(FlowSpecTest, AnnouncesEachRuleOncePerSession) {
 
 TEST_F(FlowSpecTest, AnnouncesByteRateAgainWhenPacketLengthChanges) {
   establish_session(routers_[0]);
-  Rule rule = make_rule("198.18.0.1", loop_.now() + 60s);
+  Rule rule = make_router_rule("198.18.0.1", loop_.now() + 60s);
   for (const uint16_t mean_length : {1400, 20}) {
     rule.mean_length = mean_length;
     set_rule(rule);
     EXPECT_EQ(routers_[0].take_received_bytes(),
-              encode_flow_announcement(encode_flow_nlri(rule.match.filter),
-                                       FlowRate{225.0F * float(20 + mean_length)}, {}));
+              encode_route(encode_flow_nlri(rule.match.filter),
+                           FlowRate{225.0F * float(20 + mean_length)}));
   }
 }
 
 TEST_F(FlowSpecTest, ExemptionOutlastsItsLimit) {
   establish_session(routers_[0]);
-  Rule rule = make_rule("198.18.0.1", loop_.now() + 60s);
+  Rule rule = make_router_rule("198.18.0.1", loop_.now() + 60s);
   rule.match.filter.pattern.excluded_sources = {*parse_prefix("192.0.2.0/24")};
   const FlowNlri limit = encode_flow_nlri(rule.match.filter);
   const FlowNlri exemption = encode_flow_nlri(rule.match.filter, *parse_prefix("192.0.2.0/24"));
   set_rule(rule);
   EXPECT_EQ(routers_[0].take_received_bytes(),
-            encode_flow_announcement(exemption, {}, {}) +
-                encode_flow_announcement(limit, FlowRate{225 * 60}, {}));
+            encode_route(exemption, {}) + encode_route(limit, FlowRate{225 * 60}));
   data_plane_.remove_rule(rule.match, [](const Result<>&) {});
   loop_.run_for(1ms);
   EXPECT_EQ(routers_[0].take_received_bytes(),
-            encode_flow_withdrawal(limit) + encode_flow_withdrawal(exemption));
+            encode_withdrawal(limit) + encode_withdrawal(exemption));
+}
+
+TEST_F(FlowSpecTest, EndOfRibFollowsTheRulesThatARestartedEnforcerSets) {
+  EXPECT_THAT(format_hex(routers_[0].take_received_bytes()), testing::EndsWith(kRestartCapability));
+  EXPECT_EQ(establish_session(routers_[0]), "");
+  const Rule rule = make_router_rule("198.18.0.1", loop_.now() + 60s);
+  set_rule(rule);
+  loop_.run_for(1s);
+  EXPECT_EQ(routers_[0].take_received_bytes(),
+            encode_route(encode_flow_nlri(rule.match.filter), FlowRate{225 * 60}) +
+                encode_end_of_rib(false) + encode_end_of_rib(true));
+  EXPECT_THAT(format_hex(encode_end_of_rib(true)),
+              testing::EndsWith("02 00 00 00 06 80 0f 03 00 02 85"));
 }
 
 TEST_F(FlowSpecTest, NewSessionGetsNoExpiredRule) {
   establish_session(routers_[0]);
-  set_rule(make_rule("198.18.0.1", loop_.now() + 1s));
+  set_rule(make_router_rule("198.18.0.1", loop_.now() + 1s));
   loop_.run_for(1s);
   EXPECT_EQ(establish_session(routers_[1]), "");
 }
@@ -208,6 +241,7 @@ TEST_F(FlowSpecTest, WarnsOfRefusedHoldTimeAndThenOffersTheLongest) {
   loop_.run_for(1s);
   const std::string open = routers_[1].take_received_bytes();
   EXPECT_EQ(parse_bgp_open(parse_bgp_message(open).value().value().body).value().hold_time, 30s);
+  EXPECT_THAT(format_hex(open), testing::Not(testing::HasSubstr(kRestartCapability)));
   EXPECT_GT(data_plane_.get_traits().removal_delay, 30s);
   establish_session(routers_[1]);
   EXPECT_TRUE(warnings_.empty());
@@ -217,7 +251,7 @@ TEST_F(FlowSpecTest, FailsRuleOfFamilyThatNoRouterAccepts) {
   BgpOpen open = kRouterOpen;
   open.has_ipv6_flowspec = false;
   establish_session(routers_[0], open);
-  EXPECT_FALSE(set_rule(make_rule("2001:db8::1", loop_.now() + 60s)));
+  EXPECT_FALSE(set_rule(make_router_rule("2001:db8::1", loop_.now() + 60s)));
   EXPECT_EQ(routers_[0].take_received_bytes(), "");
 }
 
@@ -226,9 +260,9 @@ TEST_F(FlowSpecTest, WarnsOfRouterThatLacksTheFamilyOfARule) {
   open.has_ipv6_flowspec = false;
   establish_session(routers_[0], kRouterOpen);
   establish_session(routers_[1], open);
-  ASSERT_TRUE(set_rule(make_rule("198.18.0.1", loop_.now() + 60s)));
+  ASSERT_TRUE(set_rule(make_router_rule("198.18.0.1", loop_.now() + 60s)));
   EXPECT_TRUE(data_plane_.list_warnings().empty());
-  ASSERT_TRUE(set_rule(make_rule("2001:db8::1", loop_.now() + 60s)));
+  ASSERT_TRUE(set_rule(make_router_rule("2001:db8::1", loop_.now() + 60s)));
   EXPECT_TRUE(data_plane_.list_warnings().at(0).ends_with("has no IPv6 FlowSpec"));
 }
 
@@ -252,7 +286,8 @@ TEST_F(FlowSpecTest, AnswersProtocolErrorsWithTheirNotification) {
 TEST_F(FlowSpecTest, SendsKeepalivesUntilTheHoldTimerExpires) {
   establish_session(routers_[0]);
   loop_.run_for(8s);
-  EXPECT_EQ(routers_[0].take_received_bytes(), encode_bgp_keepalive() + encode_bgp_keepalive());
+  EXPECT_EQ(routers_[0].take_received_bytes(), encode_end_of_rib(false) + encode_end_of_rib(true) +
+                                                   encode_bgp_keepalive() + encode_bgp_keepalive());
   EXPECT_TRUE(is_available_);
   loop_.run_for(1s);
   EXPECT_FALSE(is_available_);
