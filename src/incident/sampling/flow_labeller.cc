@@ -15,7 +15,8 @@ constexpr Duration kFlowLookupTimeout = 1s;
 constexpr size_t kMinEgressMatchCount = 8;
 constexpr double kMinProvenErrorFraction = 0.8;
 
-// A customer that forges the victim's requests neither has its connections nor answers its queries.
+// A customer that forges the victim's requests to reflectors neither has its connections nor
+// answers its queries. One that also controls the other end can forge those; see docs/security.md.
 bool is_victim_egress(std::span<const Sample> samples, const LinkFlowMatches& link) {
   size_t count = 0;
   for (size_t index = 0; index < samples.size(); ++index) {

@@ -22,9 +22,9 @@ void HistoryQueue::remove_expired(TimePoint now) {
 TimePoint HistoryQueue::take_end_time(TimePoint now) {
   auto next = std::ranges::min_element(end_times_);
   if (*next > now - kMaxFloodSampleAge + kEvidenceWindow) next = end_times_.begin();
-  const TimePoint end_time = *next;
+  last_end_time_ = *next;
   end_times_.erase(next);
-  return end_time;
+  return last_end_time_;
 }
 
 }  // namespace bifrost

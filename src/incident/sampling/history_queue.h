@@ -20,6 +20,8 @@ class HistoryQueue {
   // Appends the intervals that overlap (`start_time`, `end_time`), newest first. Those that are
   // already queued keep their position, so that repeated calls starve none.
   void add_range(TimePoint start_time, TimePoint end_time);
+  // Makes the interval that was taken last the first one again.
+  void repeat_last_interval() { end_times_.push_front(last_end_time_); }
   void remove_expired(TimePoint now);
 
   bool is_empty() const { return end_times_.empty(); }
@@ -29,6 +31,7 @@ class HistoryQueue {
 
  private:
   TimePoint origin_time_;
+  TimePoint last_end_time_;
   std::deque<TimePoint> end_times_;
 };
 

@@ -40,6 +40,9 @@ struct Measurement {
   WeightedSamples samples;
   std::optional<VictimProfile> profile;
   double offered_bps = 0;  // The IP packets of offered_pps. Probes before revision 2 add nothing.
+  // For an earlier interval: the samples are inbound ones, and lack what arrived on unprobed links.
+  // The next measurement of that interval has the outbound ones.
+  bool lacks_outbound_samples = false;
 };
 
 bool is_valid_response(const wire::SampleResponse& response);

@@ -99,6 +99,14 @@ void add_label_rates(const LinkLabelWeights& weights, std::span<const TrafficGro
   }
 }
 
+// An interval of the history has a single round, in which all of its outcomes are final.
+Duration get_observed_duration(SampleSource source, const ConfirmedEntry& entry,
+                               size_t group_index) {
+  const SampleSet& samples = entry.groups[group_index].samples;
+  if (source != SampleSource::kHistory || samples.samples.empty()) return entry.confirmed_duration;
+  return samples.get_newest_time() - samples.get_oldest_time();
+}
+
 }  // namespace
 
 bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFilter& filter,
@@ -134,19 +142,19 @@ bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFi
                           .sample_times = times,
                           .duration_s = pps_per_packet > 0 ? 1 / pps_per_packet : 0,
                           .outcome_end_time = outcome_end_time});
+  const bool has_syns = std::ranges::any_of(groups, [](const TrafficGroup& group) {
+    return group.filter.vector == wire::VECTOR_TCP_SYN;
+  });
   // Only the destination's whole rate can show that a link's rise is rerouted traffic.
   if ((normal.is_partial || !normal.ceilings_pps) && earlier_flood == EarlierFlood::kNone &&
       !has_signature(groups)) {
     for (TrafficGroup& group : groups) {
-      if (group.is_outside_flood && !group.is_proven && !follows_clients(group))
+      if (group.is_outside_flood && !group.is_proven && !(has_syns && follows_clients(group)))
         group.surplus_pps = INFINITY;
     }
   }
   defer_rate_tests(previous_groups, groups);
   // The mean of the window hides a flood that fills only a part of it.
-  const bool has_syns = std::ranges::any_of(groups, [](const TrafficGroup& group) {
-    return group.filter.vector == wire::VECTOR_TCP_SYN;
-  });
   for (size_t index = 0; index < groups.size(); ++index) {
     TrafficGroup& group = groups[index];
     if (!group.is_outside_flood || group.is_proven || !group.ceiling_pps || pps_per_packet == 0 ||
@@ -276,12 +284,13 @@ void SampleStream::record_handshake_times() {
     }
     TimePoint& answer_time =
         answer_times.try_emplace(entry.key.link, TimePoint::min()).first->second;
-    for (LinkTraffic& traffic : entry.traffic) {
+    for (size_t index = 0; index < entry.traffic.size(); ++index) {
+      LinkTraffic& traffic = entry.traffic[index];
       if (traffic.get_handshake_count() >= kMinGroupSampleCount ||
           traffic.complete_count >= kMinVisibleHandshakeCount) {
         answer_time = entry.newest_time;
       } else if (answer_time > entry.newest_time - kAnswerMemory ||
-                 entry.confirmed_duration < kMinHiddenAnswerDuration) {
+                 get_observed_duration(source, entry, index) < kMinHiddenAnswerDuration) {
         traffic.expected_handshake_count = 0;
       }
     }

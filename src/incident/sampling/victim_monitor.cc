@@ -92,6 +92,8 @@ struct VictimMonitor::Survey {
 void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done) {
   request_ = std::move(request);
   on_done_ = std::move(on_done);
+  outbound_turns_.erase(outbound_turns_.begin(),
+                        outbound_turns_.lower_bound(loop_.now() - kMaxFloodSampleAge));
   end_time_ = std::min(request_.end_time.value_or(TimePoint::max()), loop_.now() - kMinSampleAge);
   start_time_ = end_time_ - (request_.end_time ? kHistoryStep : kMaxSampledDuration);
   start_time_ = std::clamp(request_.end_time ? loop_.now() - kMaxFloodSampleAge : sampled_through_,
@@ -114,6 +116,8 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
         for (const auto& [point, response] : outbound.responses) {
           if (has_traffic(response)) victim_links_.insert(point.first);
         }
+        if (request_.end_time && outbound_turns_.erase(*request_.end_time) > 0)
+          return finish_measurement(outbound);
         if (!may_miss_flood && !has_inbound_surplus_ &&
             (request_.end_time ? covers_history(outbound)
                                : failure_time_ < end_time_ && outbound.offered_pps > 0)) {
@@ -130,6 +134,9 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
                                                 has_surplus(inbound.offered_pps, kept->offered_pps);
                         is_inbound_turn_ ^= request_.max_sample_count > 0 && !request_.end_time;
                         if (!prefers_inbound(inbound, *kept)) return finish_measurement(*kept);
+                        if (request_.end_time && has_unprobed_arrival() &&
+                            kept->packet_count >= kMinGroupSampleCount)
+                          outbound_turns_.insert(*request_.end_time);
                         // Answers to forged sources may leave on another link than their SYNs
                         // entered.
                         const bool lacks_answers =
@@ -190,12 +197,16 @@ bool VictimMonitor::prefers_inbound(const Survey& inbound, const Survey& outboun
     return is_inbound_turn_ || request_.end_time || !has_unprobed_arrival() ||
            outbound.packet_count == 0;
   }
-  // Traffic that the inbound probes miss can offset what leaves on an unprobed link.
-  const bool may_be_offset = std::ranges::any_of(probes_.get_links(), [](const Link& link) {
-    return link.kind == wire::LINK_KIND_CUSTOMER && !link.probe;
-  });
+  // What arrives on one unprobed link can offset what leaves on another, so equal counts say
+  // nothing.
+  const std::vector<Link>& links = probes_.get_links();
+  const bool may_be_offset = std::ranges::any_of(
+      links, [](const Link& link) { return link.kind == wire::LINK_KIND_CUSTOMER && !link.probe; });
+  const bool may_be_cancelled = may_be_offset && std::ranges::count_if(links, [](const Link& link) {
+                                                   return !link.probe;
+                                                 }) > 1;
   return is_inbound_turn_ && inbound.packet_count > 0 &&
-         (may_be_offset ? std::abs(missed_count) : missed_count) > min_count;
+         (may_be_cancelled || (may_be_offset ? std::abs(missed_count) : missed_count) > min_count);
 }
 
 TimePoint VictimMonitor::get_handshake_start() const {
@@ -375,6 +386,8 @@ void VictimMonitor::combine_surveys(const Survey& survey, const Survey& answerin
     // A scrubber's links are idle in normal times, so they have no profile.
     if (survey.is_diverted && answers.profile) measurement.profile = answers.profile;
   }
+  measurement.lacks_outbound_samples =
+      request_.end_time && outbound_turns_.contains(*request_.end_time);
   measurement.is_available = !survey.responses.empty();
   // A poll omits the links without traffic, which does not make them unobserved.
   is_complete_ = is_complete(survey) ||

@@ -91,8 +91,9 @@ class VictimMonitor {
   TimePoint failure_time_ = TimePoint::min();  // An outbound probe may lack the earlier samples.
   bool uses_flows_ = false;                    // The sampled links are one of the inbound points.
   bool is_inbound_turn_ = true;
-  bool has_inbound_surplus_ = false;  // Far more traffic enters the member than leaves it.
-  bool had_inbound_surplus_ = false;  // The same, of the peaks in the retention window.
+  std::set<TimePoint> outbound_turns_;  // The ends of earlier intervals with only inbound samples.
+  bool has_inbound_surplus_ = false;    // Far more traffic enters the member than leaves it.
+  bool had_inbound_surplus_ = false;    // The same, of the peaks in the retention window.
   double checked_outbound_pps_ = 0;
   TimePoint next_inbound_check_time_ = TimePoint::min();
   std::vector<SamplingPoint> active_points_;

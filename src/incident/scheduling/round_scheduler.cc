@@ -54,6 +54,17 @@ bool RoundScheduler::has_unlimited_failures() const {
          std::ranges::any_of(streams_.history.found.entries, is_unlimited);
 }
 
+// True if the latest rounds were too small to show the clients that pass a limit. Without them,
+// their count would pass for a flood and renew that limit.
+bool RoundScheduler::may_lose_clients() const {
+  const TimePoint round_time = streams_.own.schedule.get_last_round_time();
+  return std::ranges::any_of(streams_.own.client_times, [&](const auto& element) {
+    const auto& [link, time] = element;
+    return time + kMaxSampledDuration < round_time && time > loop_.now() - kRetentionWindow &&
+           !leases_.find_link_leases(link).empty();
+  });
+}
+
 bool RoundScheduler::is_urgent() const {
   const bool may_have_unknown_leases =
       rounds_.get_round_count() < kMinDiscoveryRoundCount && !rounds_.get_unreached().empty();
@@ -135,14 +146,16 @@ size_t RoundScheduler::get_sample_count(const SampleStream& stream) const {
   if (&stream == &streams_.offered) return stream.schedule.get_sample_count(is_urgent(stream));
   // The history may be all that shows a small entry of a flood that has paused or moved.
   const bool is_thorough =
-      is_urgent() || (&stream == &streams_.history &&
-                      (has_history_name_ || has_recent_recovery() || has_unlimited_failures()));
+      is_urgent() || (&stream == &streams_.own && may_lose_clients()) ||
+      (&stream == &streams_.history &&
+       (has_history_name_ || has_recent_recovery() || has_unlimited_failures()));
   return stream.schedule.get_sample_count(is_thorough);
 }
 
 void RoundScheduler::record_measurement(const SampleStream* stream, const Measurement& measurement,
                                         double sought_pps) {
   has_requested_profile_ |= stream == &streams_.own && measurement.is_available;
+  if (measurement.lacks_outbound_samples) history_.repeat_last_interval();
   if (measurement.is_available) {
     const TimePoint now = loop_.now();
     const TimePoint previous_time = std::exchange(measurement_time_, now);

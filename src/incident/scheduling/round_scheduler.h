@@ -54,6 +54,7 @@ class RoundScheduler {
   size_t get_member_count() const { return environment_.roster.get()->get_members().size(); }
   bool has_recent_recovery() const;
   bool has_unlimited_failures() const;
+  bool may_lose_clients() const;
   bool is_urgent() const;
   bool is_urgent(const SampleStream& stream) const;
   TimePoint get_history_due_time() const;

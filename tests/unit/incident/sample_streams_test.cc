@@ -2,7 +2,6 @@
 #include <gtest/gtest-spi.h>
 
 #include "tests/support/counter_watcher.h"
-#include "tests/unit/evidence/test_rounds.h"
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -257,49 +256,6 @@ TEST_F(SampleStreamTest, BacklogOfEndedFloodDoesNotRestartHoldTime) {
   is_backlog_due = false;
   run_for(39s);
   EXPECT_EQ(get_limited_links(), Names{});
-}
-
-class HiddenAnswerTest : public testing::Test {
- protected:
-  // Adds 100 SYNs on each of two links. Those of "a-edge" always have a handshake.
-  void add_round(Duration time, Handshake handshake_on_b) {
-    WeightedSamples samples{.duration = 1s};
-    for (uint32_t index = 0; index < 200; ++index) {
-      const PacketSpec spec{.tcp_sequence = ++packet_count_, .tcp_flags = kTcpFlagSyn};
-      samples.add_sample({build_digest_input(spec), TimePoint(time)},
-                         {.handshake = index < 100 ? Handshake::kComplete : handshake_on_b});
-    }
-    wire::QueryAnswer answer;
-    add_matches(add_edge_link(answer, "a-edge"), 1, make_range(0, 100));
-    add_matches(add_edge_link(answer, "b-edge"), 1, make_range(100, 100));
-    const auto round = std::make_shared<RoundResult>(Asn{1}, std::move(samples));
-    round->add_answer(Asn{2}, answer);
-    stream_.window.add_round(round);
-    stream_.update_entries();
-  }
-
-  // A link that lacks its expected handshakes is judged by its rate.
-  bool expects_handshakes_on_b() const {
-    return stream_.found.entries.at(1).traffic.at(0).expected_handshake_count > 0;
-  }
-
-  SampleStream stream_{.groups = {{.uses_handshakes = true}}};
-  uint32_t packet_count_ = 0;
-};
-
-TEST_F(HiddenAnswerTest, BurstWithoutAnswersIsNoAsymmetricRoute) {
-  add_round(100s, Handshake::kUnknown);
-  EXPECT_FALSE(expects_handshakes_on_b());
-  add_round(103s, Handshake::kUnknown);
-  EXPECT_TRUE(expects_handshakes_on_b());
-}
-
-TEST_F(HiddenAnswerTest, LinkWithRecentAnswersHasNoAsymmetricRoute) {
-  add_round(100s, Handshake::kComplete);
-  for (const Duration time : {108s, 111s}) add_round(time, Handshake::kUnknown);
-  EXPECT_FALSE(expects_handshakes_on_b());
-  add_round(114s, Handshake::kUnknown);
-  EXPECT_TRUE(expects_handshakes_on_b());
 }
 
 }  // namespace

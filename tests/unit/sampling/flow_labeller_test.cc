@@ -1,6 +1,7 @@
 #include "incident/sampling/flow_labeller.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "packet/packet_builder.h"
 
@@ -77,6 +78,19 @@ TEST_F(FlowLabellerTest, OnlyTheVictimsOwnRequestsProveTheirReplies) {
     report_flows(links);
     EXPECT_THAT(get_labels(), ElementsAre(label)) << links.front();
   }
+}
+
+// The other customer sends segments from the victim's address, which the flood acknowledges.
+TEST_F(FlowLabellerTest, KnownIssueAnotherCustomerForgesTheVictimsConnections) {
+  for (int index = 0; index < 8; ++index) add_sample(wire::VECTOR_TCP_ACK);
+  roles_ = {{"victim", {wire::DIRECTION_IN, wire::FLOW_ROLE_NONE}},
+            {"customer", {wire::DIRECTION_IN, wire::FLOW_ROLE_CONNECTED}},
+            {"peer", {wire::DIRECTION_IN, wire::FLOW_ROLE_CONNECTED}}};
+  report_flows({"victim", "peer"});
+  EXPECT_THAT(get_labels(), testing::Each(FlowLabel::kUnknown));
+  report_flows({"victim", "customer"});
+  const FlowLabel label = get_labels().front();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(label, FlowLabel::kProven), "label");
 }
 
 TEST_F(FlowLabellerTest, FailedLookupLeavesOnlyTheSyns) {
