@@ -5,6 +5,7 @@ import {h} from './dom.js';
 import {
   formatConstant, formatEvidence, formatOverride, formatRate, formatTime,
 } from './format.js';
+import {formatRuleRate} from './lease_controls.js';
 
 const ACTIONS = [
   'incident_opened', 'alert_repeated', 'incident_closed', 'tolerated_rate_set', 'link_override_set',
@@ -20,7 +21,7 @@ function renderAuditedLease(lease, action) {
   const subject = `AS${lease.requester_asn}, incident ${lease.incident_id}`;
   if (lease.match === null) return h('div', {}, subject);
   return h('div', {},
-    `${lease.match} on ${lease.link}, ${formatRate(lease.rate_pps)}: ` +
+    `${lease.match} on ${lease.link}, ${formatRuleRate(lease)}: ` +
       `${action === 'lease_approved' ? 'approved while ' : ''}${formatConstant(lease.state)}`,
     renderNote([subject, formatEvidence(lease), lease.detail].filter(Boolean).join('; ')));
 }

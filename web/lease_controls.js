@@ -37,11 +37,16 @@ export function renderLeaseState(lease) {
     renderNote(notes.join('; ')));
 }
 
+/** @param {{placement?: string, rate_pps: number}} rule */
+export function formatRuleRate({placement, rate_pps: pps}) {
+  return placement === 'redirect' ? 'everything to the scrubber' : formatRate(pps);
+}
+
 /** @param {Lease} lease */
 export function renderLeaseRate(lease) {
   const classes = lease.classes || {verified_pps: 0, retransmitted_pps: 0};
   return [
-    formatRate(lease.rate_pps),
+    formatRuleRate(lease),
     lease.rate_bps !== undefined && renderNote(`at most ${formatBitRate(lease.rate_bps)}`),
     classes.verified_pps > 0 && renderNote(`+ ${formatRate(classes.verified_pps)} verified`),
     classes.retransmitted_pps > 0 &&

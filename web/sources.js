@@ -48,13 +48,14 @@ export function listSources(incident) {
 
 /** @param {Source} source */
 export function isLimited({kind, entry, limits}) {
-  return kind === 'earlier entry' ? limits.some(isInForce) : entry.limit_state === 'limited';
+  if (kind === 'earlier entry') return limits.some(isInForce);
+  return entry.limit_state === 'limited' || entry.limit_state === 'scrubbed';
 }
 
 /** @param {Source[]} sources */
 export function countUnlimitedEntries(sources) {
   return sources.filter(({kind, entry}) =>
-    kind !== 'boundary' && entry.limit_state === 'unlimited').length;
+    kind !== 'boundary' && ['unlimited', 'ineffective'].includes(entry.limit_state || '')).length;
 }
 
 /** @param {Source[]} sources */
@@ -68,6 +69,10 @@ export function sumShares(sources) {
  */
 export function describeSourceState(source) {
   if (source.entry.limit_state === 'passed') return {severity: 'warning', text: 'below its limit'};
+  if (source.entry.limit_state === 'scrubbed') return {severity: 'good', text: 'scrubbed'};
+  if (source.entry.limit_state === 'ineffective') {
+    return {severity: 'critical', text: 'rule has no effect'};
+  }
   const limit = source.limits.find((each) => isInForce(each) === isLimited(source));
   if (limit) {
     const text = limit.state === 'active' ? 'limited' : formatConstant(limit.state);

@@ -123,6 +123,38 @@ void add_harm_warnings(const Json& limits, const MemberDirectory& members, Docum
   }
 }
 
+void add_redirect(const Json& redirect, Document& document) {
+  if (redirect.is_null()) return;
+  const auto describe_load = [&](const std::string& unit, auto format_value) {
+    const Json& capacity = redirect.at("capacity_" + unit);
+    return format_value(redirect.at("offered_" + unit)) +
+           (capacity.is_null() ? "" : " of " + format_value(capacity));
+  };
+  document.push_back(
+      {.paragraph = fmt::format(
+           "Redirect to the scrubber at link {}: {}. Its load without limits is {} and {}.{}",
+           redirect.value("link", ""), describe_lease_state(redirect),
+           describe_load("pps", [](double pps) { return format_rate(pps); }),
+           describe_load("bps", [](double bps) { return format_bit_rate(bps); }),
+           redirect.at("ineffective")
+               ? " Warning: the flood still reached the victim, so it is limited in full."
+               : "")});
+}
+
+void add_ineffective_rule_warnings(const Json& incident, const MemberDirectory& members,
+                                   Document& document) {
+  for (const char* list : {"ingress", "reentries"}) {
+    for (const Json& entry : incident.at(list)) {
+      if (entry.value("limit_state", Json()) != "ineffective") continue;
+      document.push_back(
+          {.paragraph = fmt::format("Warning: {} has announced a rule for link {}, but the flood "
+                                    "still arrives from there. "
+                                    "Its router may not accept the route.",
+                                    members.get_label(entry.at("asn")), entry.value("link", ""))});
+    }
+  }
+}
+
 Section describe_proposals(const Json& proposals, const MemberDirectory& members) {
   Section section{.title = "Proposed rules (not in force)",
                   .column_names = {"Member", "Link", "Matches", "Legitimate loss", "Rate", "Match",
@@ -225,6 +257,7 @@ std::string describe_override(const Json& choice) {
 }
 
 std::string describe_lease_rate(const Json& lease) {
+  if (lease.value("placement", "") == "redirect") return "redirect to the scrubber";
   std::string text = describe_packet_and_bit_rate(lease, "rate");
   const Json classes = lease.value("classes", Json::object());
   for (const std::string name : {"verified", "retransmitted"}) {
@@ -328,6 +361,8 @@ Document describe_incident(const Json& incident) {
                                   overload.value("explanation", ""))});
   }
   add_harm_warnings(incident.at("limits"), members, document);
+  add_ineffective_rule_warnings(incident, members, document);
+  add_redirect(incident.value("redirect", Json()), document);
   document.push_back(describe_entries("Ingress", incident.at("ingress"), members));
   if (incident.at("ingress").empty()) document.back().paragraph = "No entry has a flood verdict.";
   for (const auto& [title, list] :

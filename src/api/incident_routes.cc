@@ -128,6 +128,12 @@ Result<> check_override_target(const IncidentView& incident, const LinkOverride&
   for (const wire::IncidentFindings::Lease& limit : findings.limits()) {
     if (is_target(limit.asn(), limit.status().limit())) return {};
   }
+  // A scrubber's link is no entry.
+  for (const wire::IncidentFindings::Proposal& proposal : findings.proposals()) {
+    if (is_target(proposal.asn(), proposal.limit())) return {};
+  }
+  const wire::IncidentFindings::Lease& redirect = findings.redirect().lease();
+  if (is_target(redirect.asn(), redirect.status().limit())) return {};
   if (std::ranges::any_of(incident.link_overrides, is_target_entry)) return {};
   const std::string message =
       fmt::format("link {} of AS{}, direction {}, is not a confirmed entry of incident {}",

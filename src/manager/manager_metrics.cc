@@ -34,7 +34,7 @@ void update_incident_gauges(std::vector<IncidentView> incidents) {
     for (const IncidentView& incident : incidents) sum += get_value(incident);
     get_gauge(name, help).Set(sum);
   };
-  set_sum("unlimited_entries", "Flood entries without a limit in force, unless it was lifted.",
+  set_sum("unlimited_entries", "Flood entries without an effective limit, unless it was lifted.",
           count_unlimited_entries);
   set_sum("undecided_entries", "Undecided entries without an operator's override.",
           count_undecided_entries);
@@ -43,6 +43,16 @@ void update_incident_gauges(std::vector<IncidentView> incidents) {
   set_sum("overloaded_victims", "Open incidents whose victim is at its capacity.",
           [](const IncidentView& view) {
             return view.findings.overload_cause() == wire::OVERLOAD_CAUSE_NONE ? 0 : 1;
+          });
+  set_sum("redirects", "Open incidents whose destination is redirected to a scrubber.",
+          [](const IncidentView& view) {
+            return view.findings.redirect().lease().status().state() == wire::LEASE_STATE_ANNOUNCED
+                       ? 1
+                       : 0;
+          });
+  set_sum("ineffective_redirects", "Redirects despite which the flood reaches the victim.",
+          [](const IncidentView& view) {
+            return view.findings.redirect().lease().is_ineffective() ? 1 : 0;
           });
   set_sum("harmful_limits", "Ordered limits that drop over 5% of a link's legitimate traffic.",
           [](const IncidentView& view) {
@@ -91,7 +101,7 @@ size_t count_unlimited_entries(const IncidentView& incident) {
   std::set<uint32_t> unlimited_members;
   for (const auto* entries : {&findings.ingress(), &findings.reentries(), &findings.boundaries()}) {
     for (const auto& entry : *entries) {
-      if (get_limit_state(incident, entry) != wire::LIMIT_STATE_UNLIMITED) continue;
+      if (get_limit_state(incident, entry) < wire::LIMIT_STATE_INEFFECTIVE) continue;
       // The boundary to a member that has fallen silent repeats the flood of its named entry.
       if (entries != &findings.boundaries()) {
         unlimited_members.insert(entry.asn());

@@ -54,13 +54,15 @@ std::vector<UnreachedMember> decode_unreached(
 }
 
 void age_findings(wire::IncidentFindings& findings, Duration elapsed) {
-  for (wire::IncidentFindings::Lease& lease : *findings.mutable_limits()) {
+  const auto age_lease = [&](wire::IncidentFindings::Lease& lease) {
     wire::LeaseStatus& status = *lease.mutable_status();
-    if (status.expires_in_ms() == 0) continue;
+    if (status.expires_in_ms() == 0) return;
     status.set_expires_in_ms(
         std::max<int64_t>(0, status.expires_in_ms() - to_milliseconds(elapsed)));
     if (status.expires_in_ms() == 0) status.set_state(wire::LEASE_STATE_EXPIRED);
-  }
+  };
+  std::ranges::for_each(*findings.mutable_limits(), age_lease);
+  if (findings.has_redirect()) age_lease(*findings.mutable_redirect()->mutable_lease());
 }
 
 }  // namespace bifrost

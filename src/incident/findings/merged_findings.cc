@@ -46,6 +46,7 @@ void remove_outdated_findings(IncidentView& view) {
   findings.clear_other_vector_pps();
   findings.clear_is_flooded();
   findings.clear_proposals();
+  findings.clear_redirect();
   findings.clear_overload_cause();
   findings.clear_capacity_fraction();
   for (auto* entries : {findings.mutable_ingress(), findings.mutable_reentries()}) {
@@ -276,6 +277,8 @@ void merge_target_views(std::span<TargetView> parts, bool is_primary_current, In
     take_entries(part, &UnitedEntry::part_pps, entries);
     add_missing_details(part, findings);
     add_missing_limits(part, findings);
+    if (part.has_redirect() && !findings.has_redirect())
+      *findings.mutable_redirect() = part.redirect();
     findings.mutable_proposals()->MergeFrom(part.proposals());
     if (part.capacity_fraction() > findings.capacity_fraction()) {
       findings.set_capacity_fraction(part.capacity_fraction());

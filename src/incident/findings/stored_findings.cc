@@ -17,6 +17,7 @@ std::string serialize_findings(wire::IncidentFindings findings) {
   for (wire::IncidentFindings::Lease& lease : *findings.mutable_limits()) {
     mark_withdrawn(*lease.mutable_status());
   }
+  findings.clear_redirect();  // The audit log has its history.
   const auto truncate_list = [&](auto* list) {
     while (!list->empty() && findings.ByteSizeLong() > kMaxStoredFindingsBytes) {
       list->erase(list->begin() + list->size() / 2, list->end());

@@ -176,6 +176,8 @@ bool LeaseController::has_room_for(const LeaseKey& key) const {
 
 std::optional<LeaseKey> LeaseController::parse_key(Asn asn, const wire::LeaseStatus& status) const {
   const wire::Limit& limit = status.limit();
+  if ((limit.placement() == wire::PLACEMENT_REDIRECT) != (kind_ == LeaseKind::kRedirect))
+    return std::nullopt;
   const auto rule = from_wire(limit.filter());
   if (!rule || !validate_name(limit.link()) || !validate_name(status.incident_id()) ||
       !wire::Direction_IsValid(limit.direction())) {
@@ -208,9 +210,11 @@ void LeaseController::record_status(const LeaseKey& key, const wire::LeaseStatus
   const bool was_held = lease.is_held();
   const bool was_in_force = lease.is_in_force();
   if (!lease.status || lease.status->state() != status.state()) {
-    spdlog::info("incident {}: limit of {:.0f} pps at {} link {} is {}{}", incident_id_, rate_pps,
-                 key.link.asn, key.link.id, to_string(status.state()),
-                 status.detail().empty() ? "" : ": " + quote_text(status.detail()));
+    spdlog::info(
+        "incident {}: {} at {} link {} is {}{}", incident_id_,
+        kind_ == LeaseKind::kLimit ? fmt::format("limit of {:.0f} pps", rate_pps) : "redirect",
+        key.link.asn, key.link.id, to_string(status.state()),
+        status.detail().empty() ? "" : ": " + quote_text(status.detail()));
   }
   const bool is_lowered =
       was_in_force && kMinRateChangeFactor * rate_pps < lease.status->limit().rate_pps();

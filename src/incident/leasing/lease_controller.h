@@ -18,11 +18,15 @@ namespace bifrost {
 
 using MemberNonces = google::protobuf::RepeatedPtrField<wire::MemberNonce>;
 
+enum class LeaseKind { kLimit, kRedirect };
+
 class LeaseController {
  public:
-  // `on_change` runs after the answer to an order, or its failure.
-  LeaseController(EventLoop& loop, Requester& requester, std::function<void()> on_change)
-      : loop_(loop), requester_(requester), on_change_(std::move(on_change)) {}
+  // `on_change` runs after the answer to an order, or its failure. Leases of another kind than
+  // `kind` are ignored.
+  LeaseController(EventLoop& loop, Requester& requester, std::function<void()> on_change,
+                  LeaseKind kind = LeaseKind::kLimit)
+      : loop_(loop), requester_(requester), kind_(kind), on_change_(std::move(on_change)) {}
 
   // The controller owns the leases of `settings.id` and `settings.merged_ids`. It also adopts those
   // of an unknown id for its own destination, which is a duplicate that this replica lacks.
@@ -109,6 +113,7 @@ class LeaseController {
 
   EventLoop& loop_;
   Requester& requester_;
+  LeaseKind kind_;
   std::string incident_id_;
   TrafficFilter filter_;
   MemberScope scope_;

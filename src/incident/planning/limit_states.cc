@@ -57,6 +57,25 @@ bool passes_flood(const PlanInput& input, const LimitKey& key, const DesiredLimi
          (desired.is_manual || desired.flood_time > input.now - kEvidenceWindow);
 }
 
+// Nothing confirms an announced rule. It has no effect if the victim's samples since the route's
+// arrival show most of what the link counts, at several times the rule's rates.
+bool is_ineffective(const PlanInput& input, const LimitKey& key, const Assessment* assessment) {
+  constexpr Duration kRoutePropagationTime = 2s;
+  constexpr double kMinDeliveredFraction = 0.75;
+  const TrackedLease* lease = input.leases.find_enforced_lease(key);
+  if (lease == nullptr || lease->status->state() != wire::LEASE_STATE_ANNOUNCED ||
+      key.link.direction != wire::DIRECTION_IN || assessment == nullptr ||
+      !assessment->is_current || assessment->evidence->samples.empty() ||
+      assessment->evidence->get_oldest_time() < lease->state_time + kRoutePropagationTime) {
+    return false;
+  }
+  const LinkTraffic& traffic = assessment->traffic;
+  return traffic.delivered_pps >
+         std::max(kMinDeliveredFraction * traffic.offered_pps,
+                  kMinEvasionFactor *
+                      std::max(lease->get_total_pps(), lease->status->limit().rate_pps()));
+}
+
 // The flood of a boundary is limited by a fallback on the next link, or upstream at a member that
 // no longer answers.
 bool is_limited_elsewhere(const PlanInput& input, const LeaseIndex& lease_index,
@@ -82,7 +101,9 @@ LimitStates find_limit_states(const PlanInput& input, const LeaseIndex& lease_in
   const auto add_flood = [&](const LimitKey& key, const Assessment* assessment) {
     const auto desired = limits.find(key);
     wire::LimitState state = wire::LIMIT_STATE_UNLIMITED;
-    if (matches_flood(rules[key.link], key.rule, assessment)) {
+    if (is_ineffective(input, key, assessment)) {
+      state = wire::LIMIT_STATE_INEFFECTIVE;
+    } else if (matches_flood(rules[key.link], key.rule, assessment)) {
       state = desired != limits.end() && passes_flood(input, key, desired->second)
                   ? wire::LIMIT_STATE_PASSED
                   : wire::LIMIT_STATE_LIMITED;

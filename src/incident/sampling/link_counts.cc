@@ -84,8 +84,9 @@ void LinkCounts::record_outcome(const RoundOutcome& outcome) {
     member = {time, outcome.filters, {}, measure_drops(asn, report, member.drops, time)};
     for (const wire::LeaseStatus& lease : report.leases()) {
       const auto filter = from_wire(lease.limit().filter());
-      if (filter && (lease.state() == wire::LEASE_STATE_ACTIVE ||
-                     lease.state() == wire::LEASE_STATE_ANNOUNCED)) {
+      if (filter && lease.limit().placement() != wire::PLACEMENT_REDIRECT &&
+          (lease.state() == wire::LEASE_STATE_ACTIVE ||
+           lease.state() == wire::LEASE_STATE_ANNOUNCED)) {
         member.rules.emplace_back(
             DirectedLink{asn, LinkId{lease.limit().link()}, lease.limit().direction()}, *filter);
         if (matches_all_acks(*filter))

@@ -48,6 +48,19 @@ TEST_F(LimitStatesTest, HostRuleCoversAPrefixOnlyIfTheFloodGoesToThatHost) {
   EXPECT_EQ(get_state(), wire::LIMIT_STATE_LIMITED);
 }
 
+TEST_F(LimitStatesTest, AnnouncedRuleIsIneffectiveIfLaterSamplesShowItsFlood) {
+  add_traffic(kEdge, add_signature_group(123, 200), 9000, 200);
+  TrackedLease& lease = add_lease({kEdge, get_filter(0)}, 45);
+  lease.status->set_state(wire::LEASE_STATE_ANNOUNCED);
+  EXPECT_EQ(get_state(), wire::LIMIT_STATE_INEFFECTIVE);
+  lease.state_time = now_ - 1s;
+  EXPECT_EQ(get_state(), wire::LIMIT_STATE_LIMITED);
+  lease.state_time = now_ - 30s;
+  // A byte rate for large packets passes many small ones.
+  stream_.found.entries[0].traffic[0].delivered_pps = 25 * 45;
+  EXPECT_EQ(get_state(), wire::LIMIT_STATE_LIMITED);
+}
+
 TEST_F(LimitStatesTest, OrderAboveTheFloodsRateDoesNotLimitIt) {
   add_traffic(kEdge, add_plain_group(200), 9000, 200);
   add_override(kEdge, LinkOverride::MODE_ORDERED).set_rate_pps(20'000);
