@@ -17,6 +17,8 @@ Json convert_probe(const ProbeView& probe) {
       {"link", probe.link.id.value},
       {"kind", to_string(probe.link.kind)},
       {"has_enforcer", !probe.link.enforcer_name.empty()},
+      {"probes", probe.link.list_probe_names()},
+      {"disconnected_probes", probe.disconnected_probe_names},
       {"connected", probe.is_connected},
       {"recording", probe.is_connected && probe.status.is_recording()},
       {"sealed_through_unix_s",
@@ -89,13 +91,14 @@ void explain_disconnections(Manager& manager, Json& status) {
     for (Json& json : status.at(list)) {
       if (json.at("connected")) continue;
       const Asn asn{json.value("asn", status.at("asn").get<uint32_t>())};
-      const auto time = reply_times.find({asn, role, json.at(name_field)});
+      const Json& name = json.at(name_field);
+      const auto time = reply_times.find({asn, role, name.is_array() ? name.at(0) : name});
       json["last_seen_unix_s"] =
           time == reply_times.end() ? Json() : Json(to_unix_seconds(time->second));
       json["consequence"] = consequence;
     }
   };
-  explain("probes", Role::kProbe, "link",
+  explain("probes", Role::kProbe, "disconnected_probes",
           "This manager answers \"unknown\" for the link and can place no new limit on it.");
   explain("enforcers", Role::kEnforcer, "name",
           "This manager cannot place, renew or revoke limits on its links. Rules that are not "

@@ -11,6 +11,8 @@
 namespace bifrost {
 namespace {
 
+constexpr size_t kMaxLagProbeCount = 16;
+
 // Adds the [[key]] entries to config.own_nodes and returns their names.
 std::vector<std::string> read_own_nodes(const TomlTable& root, std::string_view key, Role role,
                                         ManagerConfig& config) {
@@ -59,6 +61,28 @@ Link read_link(const TomlTable& table, Asn local_asn,
   return link;
 }
 
+// Sets the probes of `link` from the names of [[probes]] entries.
+void read_link_probes(const TomlTable& table, const PeerAddresses& own_nodes, Asn local_asn,
+                      const std::vector<std::string>& known_names, Link& link) {
+  link.probe_names = table.get_list("probes", [&](std::string_view name) -> Result<std::string> {
+    if (std::ranges::count(known_names, name) > 0) return std::string(name);
+    return make_input_error("no [[probes]] entry has the name {}", quote_text(name));
+  });
+  const std::vector<std::string>& names = link.probe_names;
+  if (link.probe && std::ranges::count(known_names, link.id.value) > 0) {
+    table.reject_value(
+        "probe", fmt::format("[[probes]] has the name {0} too; set probes = [\"{0}\"]", link.id));
+  }
+  if (names.empty()) return;
+  if (link.probe) table.reject_value("probes", "a link has either probe or probes");
+  if (std::set(names.begin(), names.end()).size() < names.size() ||
+      names.size() > kMaxLagProbeCount) {
+    table.reject_value("probes",
+                       fmt::format("expected at most {} distinct names", kMaxLagProbeCount));
+  }
+  link.probe = own_nodes.at({local_asn, Role::kProbe, names.front()});
+}
+
 }  // namespace
 
 Result<ManagerConfig> parse_manager_config(const TomlTable& root) {
@@ -71,10 +95,11 @@ Result<ManagerConfig> parse_manager_config(const TomlTable& root) {
   read_own_nodes(root, "replicas", Role::kManager, config);
   const auto enforcer_names = read_own_nodes(root, "enforcers", Role::kEnforcer, config);
 
+  const auto probe_names = read_own_nodes(root, "probes", Role::kProbe, config);
   std::set<LinkId> link_ids;
   std::set<std::pair<Asn, std::string>> circuits;
   for (const TomlTable& table : root.get_tables("links")) {
-    const Link& link = config.links.emplace_back(read_link(table, local_asn, enforcer_names));
+    Link& link = config.links.emplace_back(read_link(table, local_asn, enforcer_names));
     if (!link.circuit_id.empty() && !circuits.emplace(link.peer_asn, link.circuit_id).second) {
       table.reject_value("circuit_id", "another link with this peer_asn has the same circuit_id");
     }
@@ -82,6 +107,7 @@ Result<ManagerConfig> parse_manager_config(const TomlTable& root) {
       table.reject_value("id", fmt::format("link {} is listed twice", link.id));
     }
     if (link.probe) config.own_nodes[{local_asn, Role::kProbe, link.id.value}] = *link.probe;
+    read_link_probes(table, config.own_nodes, local_asn, probe_names, link);
   }
   config.sflow = read_sflow_config(root);
   config.webhook = read_webhook_config(root);

@@ -9,7 +9,6 @@
 #include "app/daemon_commands.h"
 #include "app/manager_config.h"
 #include "app/node_runtime.h"
-#include "common/metrics.h"
 #include "manager/manager.h"
 #include "manager/manager_metrics.h"
 #include "roster/roster_exchange.h"
@@ -22,14 +21,19 @@ namespace {
 // roster. No other peer will serve it.
 constexpr Duration kReplicaRemovalDelay = 5s;
 
-Result<> reload_settings(const std::filesystem::path& config_path, Manager& manager,
-                         ApiServer& api) {
-  BIFROST_ASSIGN(const ManagerConfig config, read_manager_config(config_path));
-  BIFROST_TRY(api.reload(config.api));
-  manager.get_probes().set_peer_tables(config.links);
+void apply_settings(const ManagerConfig& config, Manager& manager) {
+  manager.get_probes().set_links(config.links);
+  // This also ends the leases of removed links.
   manager.get_orders().set_policy(config.policy);
   manager.get_incidents().set_prefix_settings(config.prefixes);
-  return {};
+}
+
+// A removed enforcer stays a peer until a restart, so that its leases can be ended.
+void replace_link_nodes(const PeerAddresses& reloaded, PeerAddresses& own_nodes) {
+  std::erase_if(own_nodes, [](const auto& node) { return node.first.role == Role::kProbe; });
+  for (const auto& [node, address] : reloaded) {
+    if (node.role != Role::kManager) own_nodes[node] = address;
+  }
 }
 
 Result<> check_history(const ReplicatedLog& log) {
@@ -60,11 +64,12 @@ Result<> run_manager(const std::filesystem::path& config_path) {
     });
   });
   RosterHolder& roster = roster_loader->get_holder();
+  PeerAddresses own_nodes = config.own_nodes;
   Timer replica_removal_timer;
   const auto update_peers = [&] {
-    transport.apply_roster(*roster.get(), config.own_nodes, true);
+    transport.apply_roster(*roster.get(), own_nodes, true);
     replica_removal_timer = loop.schedule(
-        kReplicaRemovalDelay, [&] { transport.apply_roster(*roster.get(), config.own_nodes); });
+        kReplicaRemovalDelay, [&] { transport.apply_roster(*roster.get(), own_nodes); });
   };
   roster.subscribe(update_peers);
   update_peers();
@@ -93,16 +98,14 @@ Result<> run_manager(const std::filesystem::path& config_path) {
       return tl::unexpected(*error);
     return check_history(manager.get_log());
   });
-  prometheus::Counter& reload_failures =
-      get_counter("config_reload_failures_total",
-                  "Reloads of [api], [policy] and [[prefixes]] that were refused.");
-  runtime->add_reload_handler([&] {
-    roster_loader->reload();
-    if (const Result<> result = reload_settings(config_path, manager, *api); !result) {
-      reload_failures.Increment();
-      spdlog::error("keeping the previous [api], [policy] and [[prefixes]] settings: {}",
-                    result.error().message);
-    }
+  runtime->add_reload_handler([&] { roster_loader->reload(); });
+  runtime->add_settings_reloader("[api], [policy], [[prefixes]] and [[links]]", [&]() -> Result<> {
+    BIFROST_ASSIGN(const ManagerConfig reloaded, read_manager_config(config_path));
+    BIFROST_TRY(api->reload(reloaded.api));
+    apply_settings(reloaded, manager);
+    replace_link_nodes(reloaded.own_nodes, own_nodes);
+    update_peers();
+    return {};
   });
   runtime->run();
   return {};

@@ -11,6 +11,7 @@
 #include "app/pending_restart.h"
 #include "common/files.h"
 #include "common/metrics.h"
+#include "common/recent_warnings.h"
 #include "http/http_server.h"
 
 namespace bifrost {
@@ -127,6 +128,20 @@ TlsTransport& NodeRuntime::get_transport() {
 
 void NodeRuntime::add_reload_handler(std::function<void()> handler) {
   state_->reload_handlers.push_back(std::move(handler));
+}
+
+void NodeRuntime::add_settings_reloader(std::string settings, std::function<Result<>()> reload) {
+  prometheus::Counter& failures =
+      get_counter("config_reload_failures_total", "Reloads of settings that failed.");
+  add_reload_handler([&failures, settings = std::move(settings), reload = std::move(reload)] {
+    const Result<> result = reload();
+    if (result) {
+      clear_warning("reload");
+      return spdlog::info("reloaded {}", settings);
+    }
+    failures.Increment();
+    set_warning("reload", fmt::format("keeping the previous {}: {}", settings, result.error().message));
+  });
 }
 
 void NodeRuntime::add_health_check(std::function<Result<>()> check) {

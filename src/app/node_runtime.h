@@ -22,6 +22,8 @@ class NodeRuntime {
 
   // `handler` runs on SIGHUP, after the TLS files have been reloaded.
   void add_reload_handler(std::function<void()> handler);
+  // The same for a handler that applies `settings`. Its failure is logged, counted and listed.
+  void add_settings_reloader(std::string settings, std::function<Result<>()> reload);
   // /healthz answers 503 with the message of the first check that fails.
   void add_health_check(std::function<Result<>()> check);
 

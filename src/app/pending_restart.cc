@@ -10,7 +10,8 @@
 namespace bifrost {
 namespace {
 
-bool is_reloaded_setting(std::string_view name) {
+bool is_reloaded_setting(Role role, std::string_view name) {
+  if (role == Role::kProbe) return name == "inputs" || name == "links";
   constexpr std::array<std::string_view, 3> kNames = {"api.tokens", "policy", "prefixes"};
   return std::ranges::any_of(kNames, [&](std::string_view reloaded) {
     return name == reloaded || name.starts_with(fmt::format("{}.", reloaded));
@@ -27,7 +28,7 @@ void report_pending_restart(const NodeConfig& config) {
                                         std::back_inserter(differences));
   std::set<std::string> names;
   for (const auto& [name, value] : differences) {
-    if (!is_reloaded_setting(name)) names.insert(name);
+    if (!is_reloaded_setting(config.id.role, name)) names.insert(name);
   }
   get_gauge("config_restart_pending", "1 if a reload has found changes that need a restart.")
       .Set(names.empty() ? 0 : 1);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "app/detector_config.h"
 #include "common/text.h"
 
 namespace bifrost {
@@ -9,7 +10,8 @@ namespace {
 
 // Above this link rate, an input gets a thread of its own by default.
 constexpr PacketRate kMaxInlineRate{500'000};
-constexpr double kMaxRatePps = 1e9;
+// Many slow links can each have an interface.
+constexpr size_t kSlowLinkRingBytes = 4 << 20;
 
 Result<uint16_t> parse_vlan_id(std::string_view text) {
   const std::optional<uint64_t> id = parse_unsigned(text, 4094);
@@ -60,9 +62,25 @@ OffloadState read_offload_state(const TomlTable& table) {
   return name == "on" ? OffloadState::kOn : OffloadState::kOff;
 }
 
+SplitRule read_split_rule(const TomlTable& table, const FrameOptions& options) {
+  const std::string name = table.get_choice("split", {"none", "vlan", "tunnel_id"}, "none");
+  if (name == "none") {
+    if (options.direction_rule == DirectionRule::kLink) {
+      table.reject_value("direction", "\"link\" requires split");
+    }
+    return SplitRule::kNone;
+  }
+  if (name == "vlan") return SplitRule::kVlan;
+  if (!options.tunnel || options.tunnel->id) {
+    table.reject_value("split", "\"tunnel_id\" requires a tunnel without a tunnel_id");
+  }
+  return SplitRule::kTunnelId;
+}
+
 FrameOptions read_frame_options(const TomlTable& table, size_t default_mtu_bytes) {
   FrameOptions options{.tunnel = read_tunnel(table)};
-  const std::string rule = table.get_choice("direction", {"in", "out", "host", "mac", "vlan"});
+  const std::string rule =
+      table.get_choice("direction", {"in", "out", "host", "mac", "vlan", "link"});
   if (rule == "out") {
     options.direction_rule = DirectionRule::kOutbound;
   } else if (rule == "host") {
@@ -75,7 +93,10 @@ FrameOptions read_frame_options(const TomlTable& table, size_t default_mtu_bytes
   } else if (rule == "vlan") {
     options.direction_rule = DirectionRule::kVlan;
     read_vlans(table, options);
+  } else if (rule == "link") {
+    options.direction_rule = DirectionRule::kLink;
   }
+  options.split_rule = read_split_rule(table, options);
   options.mtu_bytes = table.get_integer("mtu_bytes", 576, 1 << 17, default_mtu_bytes);
   options.offloads = read_offload_state(table);
   options.has_pseudowires = table.get_bool("pseudowires", false);
@@ -83,7 +104,7 @@ FrameOptions read_frame_options(const TomlTable& table, size_t default_mtu_bytes
   return options;
 }
 
-InputConfig read_input(const TomlTable& table, PacketRate link_rate) {
+InputConfig read_input(const TomlTable& table) {
   InputConfig input;
   const bool is_live = table.get_choice("type", {"pcap_stream", "af_packet"}) == "af_packet";
   if (is_live) {
@@ -91,7 +112,6 @@ InputConfig read_input(const TomlTable& table, PacketRate link_rate) {
     AfPacketOptions live{read_frame_options(table, kMaxJumboPacketSize),
                          table.get_string("interface")};
     if (!live.frames.tunnel) live.frames.offloads = OffloadState::kOff;
-    live.ring_bytes = table.get_integer("ring_bytes", 1 << 20, 1 << 30, live.ring_bytes);
     input.source = std::move(live);
   } else {
     PcapStreamConfig stream{{read_frame_options(table, FrameOptions().mtu_bytes)},
@@ -109,52 +129,43 @@ InputConfig read_input(const TomlTable& table, PacketRate link_rate) {
                                                    stream.sender_buffer_bytes);
     input.source = std::move(stream);
   }
-  input.thread_count = table.get_integer("thread_count", 0, 64, link_rate > kMaxInlineRate ? 1 : 0);
   return input;
 }
 
-std::optional<BitRate> read_line_threshold(const TomlTable& table) {
-  constexpr double kMinThresholdBps = 1e3;
-  constexpr double kMaxThresholdBps = 1e15;
-  if (!table.contains("threshold_bps")) return std::nullopt;
-  return BitRate{table.get_number("threshold_bps", kMinThresholdBps, kMaxThresholdBps)};
+// `link` is the only one of an input without a split rule, and otherwise null.
+void read_input_sizing(const TomlTable& table, const ProbeLinkConfig* link, PacketRate probe_rate,
+                       InputConfig& input) {
+  const bool has_own_rate = link != nullptr && link->sizing;
+  const bool is_fast = (has_own_rate ? link->sizing->link_rate : probe_rate) > kMaxInlineRate;
+  input.thread_count = table.get_integer("thread_count", 0, 64, is_fast ? 1 : 0);
+  if (auto* live = std::get_if<AfPacketOptions>(&input.source)) {
+    live->ring_bytes =
+        table.get_integer("ring_bytes", 1 << 20, 1 << 30,
+                          has_own_rate && !is_fast ? kSlowLinkRingBytes : live->ring_bytes);
+  }
 }
 
-DetectorOptions read_detector(const TomlTable& table) {
-  DetectorOptions options;
-  options.is_enabled = table.get_bool("enabled", options.is_enabled);
-  options.includes_inbound = table.get_bool("include_inbound", options.includes_inbound);
-  if (table.contains("vectors")) {
-    options.vectors = table.get_list("vectors", parse_vector);
-    options.includes_reflection = false;
+void read_links(const TomlTable& root, const std::vector<NamedInput>& inputs, ProbeConfig& config) {
+  config.links = read_probe_links(root, config.node.id.name, inputs);
+  std::vector<const ProbeLinkConfig*> sole_links(inputs.size());
+  for (const ProbeLinkConfig& link : config.links) {
+    for (const size_t index : link.input_indexes) {
+      if (config.inputs[index].is_split()) continue;
+      sole_links[index] = &link;
+      config.inputs[index].sole_link = link.id;
+    }
   }
-  options.includes_reflection = table.get_bool("include_reflection", options.includes_reflection);
-  options.default_threshold.pps =
-      table.get_number("threshold_pps", 1, kMaxRatePps, options.default_threshold.pps);
-  options.default_line_threshold = read_line_threshold(table);
-  options.min_increase_factor =
-      table.get_number("min_increase_factor", 0, 1000, options.min_increase_factor);
-  if (table.contains("min_duration_s")) {
-    options.min_duration = from_seconds(table.get_number("min_duration_s", 0, 600));
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    read_input_sizing(inputs[index].table, sole_links[index], config.store.link_rate,
+                      config.inputs[index]);
   }
-  for (const TomlTable& threshold : table.get_tables("thresholds")) {
-    const std::optional<BitRate> line_rate = read_line_threshold(threshold);
-    // An entry needs one of the two thresholds.
-    const std::optional<double> default_pps = line_rate ? std::optional(kMaxRatePps) : std::nullopt;
-    options.thresholds.push_back(
-        {threshold.get_optional("prefix", parse_prefix),
-         threshold.get_optional("vector", parse_vector),
-         {threshold.get_number("threshold_pps", 1, kMaxRatePps, default_pps)},
-         line_rate});
-  }
-  return options;
 }
 
 }  // namespace
 
 Result<ProbeConfig> read_probe_config(const TomlTable& root) {
   ProbeConfig config{read_node_config(root, Role::kProbe)};
-  config.store.link_rate.pps = root.get_number("link_rate_pps", 1, kMaxRatePps, 2'000'000);
+  config.store.link_rate.pps = root.get_number("link_rate_pps", 1, kMaxLinkRatePps, 2'000'000);
   if (root.contains("memory_limit_bytes")) {
     config.store.memory_limit_bytes = root.get_integer("memory_limit_bytes", 1, INT64_MAX);
   }
@@ -167,8 +178,14 @@ Result<ProbeConfig> read_probe_config(const TomlTable& root) {
 
   const int64_t default_delay_ms =
       to_milliseconds(std::exchange(config.service.max_mirror_delay, 0s));
+  std::vector<NamedInput> named_inputs;
   for (const TomlTable& table : root.get_tables("inputs")) {
-    config.inputs.push_back(read_input(table, config.store.link_rate));
+    const std::string name = table.contains("name") ? table.get_name("name") : "";
+    if (!name.empty() && std::ranges::count(named_inputs, name, &NamedInput::name) > 0) {
+      table.reject_value("name", fmt::format("input {} is listed twice", name));
+    }
+    named_inputs.push_back(
+        {table, name, config.inputs.emplace_back(read_input(table)).get_frame_options()});
     const Duration delay =
         1ms * table.get_integer("max_mirror_delay_ms", 0, 5000, default_delay_ms);
     config.service.max_mirror_delay = std::max(config.service.max_mirror_delay, delay);
@@ -179,6 +196,7 @@ Result<ProbeConfig> read_probe_config(const TomlTable& root) {
     }
   }
   if (config.inputs.empty()) root.reject_value("inputs", "a probe needs an [[inputs]] table");
+  read_links(root, named_inputs, config);
   BIFROST_TRY(root.finish());
   return config;
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "app/node_config.h"
+#include "app/probe_link_config.h"
 #include "capture/af_packet_input.h"
 #include "capture/pcap_stream_input.h"
 #include "digest/digest_store.h"
@@ -15,12 +16,17 @@ namespace bifrost {
 
 struct PcapStreamConfig : PcapStreamOptions {
   Endpoint listen;
+
+  bool operator==(const PcapStreamConfig&) const = default;
 };
 
 struct InputConfig {
   std::variant<PcapStreamConfig, AfPacketOptions> source;
   size_t thread_count = 0;  // 0: the input runs on the event loop's thread.
+  LinkId sole_link;         // Without a split rule.
 
+  bool operator==(const InputConfig&) const = default;
+  bool is_split() const { return get_frame_options().split_rule != SplitRule::kNone; }
   const FrameOptions& get_frame_options() const {
     return std::visit([](const auto& options) -> const FrameOptions& { return options.frames; },
                       source);
@@ -32,6 +38,7 @@ struct ProbeConfig {
   DigestStoreOptions store;
   ProbeOptions service;
   std::vector<InputConfig> inputs;
+  std::vector<ProbeLinkConfig> links;
 };
 
 Result<ProbeConfig> read_probe_config(const TomlTable& root);

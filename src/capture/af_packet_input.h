@@ -16,6 +16,8 @@ struct AfPacketOptions {
   FrameOptions frames;
   std::string interface_name;
   size_t ring_bytes = 64 << 20;  // For each sink.
+
+  bool operator==(const AfPacketOptions&) const = default;
 };
 
 // Returns one input per sink. They may run on different threads, and form one fanout group.

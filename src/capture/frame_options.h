@@ -45,6 +45,7 @@ struct FrameOptions {
   std::shared_ptr<SequenceMerger> sequence_merger;
   SplitRule split_rule = SplitRule::kNone;  // Any other requires a LinkSplitter as the sink.
 
+  bool operator==(const FrameOptions&) const = default;
   bool has_direction(Direction direction) const {
     if (direction_rule == DirectionRule::kVlan) return !vlan_ids[direction].empty();
     return direction_rule !=

@@ -10,6 +10,7 @@
 #include <sys/mman.h>
 
 #include <atomic>
+#include <bit>
 #include <cstring>
 
 #include "capture/sockets.h"
@@ -17,8 +18,10 @@
 namespace bifrost {
 namespace {
 
-constexpr size_t kBlockSize = 256 << 10;
-constexpr size_t kMinBlockCount = 4;
+// The kernel also hands over a block that is nearly empty, so a ring needs many to outlast a pause.
+constexpr size_t kMinBlockSize = 16 << 10;
+constexpr size_t kMaxBlockSize = 256 << 10;
+constexpr size_t kTargetBlockCount = 256;
 constexpr unsigned kBlockTimeoutMs = 10;
 // For frames whose headers are known to be short, so that the ring holds more of them.
 constexpr uint32_t kSnapshotLength = 512;
@@ -146,7 +149,7 @@ Result<std::unique_ptr<PacketRing>> PacketRing::open(const std::string& interfac
 }
 
 PacketRing::~PacketRing() {
-  if (ring_ != nullptr) munmap(ring_, block_count_ * kBlockSize);
+  if (ring_ != nullptr) munmap(ring_, block_count_ * block_size_);
 }
 
 // Only IPv4, and TCP or UDP directly after an IPv6 header, get the short snapshot.
@@ -170,15 +173,17 @@ Result<> PacketRing::map_ring(size_t ring_bytes) {
   BIFROST_TRY(
       set_socket_option(socket_, SOL_PACKET, PACKET_VERSION, "PACKET_VERSION", int{TPACKET_V3}));
   BIFROST_TRY(set_socket_option(socket_, SOL_PACKET, PACKET_VNET_HDR, "PACKET_VNET_HDR", 1));
-  block_count_ = std::max(ring_bytes / kBlockSize, kMinBlockCount);
+  block_size_ =
+      std::clamp(std::bit_floor(ring_bytes / kTargetBlockCount), kMinBlockSize, kMaxBlockSize);
+  block_count_ = ring_bytes / block_size_;
   // TPACKET_V3 packs frames of any size into a block, but still validates the frame geometry.
-  const tpacket_req3 request{.tp_block_size = kBlockSize,
+  const tpacket_req3 request{.tp_block_size = unsigned(block_size_),
                              .tp_block_nr = unsigned(block_count_),
-                             .tp_frame_size = kBlockSize,
+                             .tp_frame_size = unsigned(block_size_),
                              .tp_frame_nr = unsigned(block_count_),
                              .tp_retire_blk_tov = kBlockTimeoutMs};
   BIFROST_TRY(set_socket_option(socket_, SOL_PACKET, PACKET_RX_RING, "PACKET_RX_RING", request));
-  void* memory = mmap(nullptr, block_count_ * kBlockSize, PROT_READ | PROT_WRITE, MAP_SHARED,
+  void* memory = mmap(nullptr, block_count_ * block_size_, PROT_READ | PROT_WRITE, MAP_SHARED,
                       socket_.get(), 0);
   if (memory == MAP_FAILED) return make_system_error("map the packet ring of", interface_name_);
   ring_ = static_cast<uint8_t*>(memory);
@@ -200,7 +205,7 @@ Result<uint16_t> PacketRing::join_fanout_group(std::optional<uint16_t> group_id)
 
 tpacket_block_desc& PacketRing::get_next_block(size_t offset) const {
   const size_t index = (next_block_index_ + offset) % block_count_;
-  return *reinterpret_cast<tpacket_block_desc*>(ring_ + index * kBlockSize);
+  return *reinterpret_cast<tpacket_block_desc*>(ring_ + index * block_size_);
 }
 
 bool PacketRing::consume_block(FrameDispatcher& dispatcher) {

@@ -61,6 +61,7 @@ class PacketRing {
   LinkType link_type_ = LinkType::kEthernet;
   FileDescriptor socket_;
   uint8_t* ring_ = nullptr;
+  size_t block_size_ = 0;
   size_t block_count_ = 0;
   size_t next_block_index_ = 0;
   uint64_t consumed_count_ = 0;

@@ -22,6 +22,8 @@ struct PcapStreamOptions {
   Duration max_mirror_delay = 50ms;  // What the probe's lookups allow for.
   // Keeps the number of streams over a restart, unless it is empty.
   std::filesystem::path stream_count_path;
+
+  bool operator==(const PcapStreamOptions&) const = default;
 };
 
 // Returns one input per sink. They may run on different threads, and divide the connections of

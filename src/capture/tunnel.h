@@ -18,6 +18,8 @@ struct TunnelOptions {
   TunnelType type = TunnelType::kErspan;
   std::optional<uint32_t> id;  // Selects one ERSPAN session, GRE key or VXLAN network identifier.
   uint16_t vxlan_port = 4789;
+
+  bool operator==(const TunnelOptions&) const = default;
 };
 
 inline constexpr uint32_t kAllLinks = UINT32_MAX;

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "trace/probe_nodes.h"
+
 namespace bifrost {
 namespace {
 
@@ -210,15 +212,11 @@ void DetectorHolds::send_changed_holds() {
   const wire::Envelope message =
       encode_holds([&](const HoldKey& key) { return unsent_keys_.contains(key); });
   bool has_full_queue = false;
-  for (const Link& link : probes_.get_links()) {
-    const NodeId probe = get_probe_node(link);
+  for (const NodeId& probe :
+       list_probe_nodes(transport_.get_local_node().asn, probes_.get_links())) {
     has_full_queue |= transport_.get_peer_status(probe) && !transport_.send(probe, message);
   }
   if (!has_full_queue) unsent_keys_.clear();
-}
-
-NodeId DetectorHolds::get_probe_node(const Link& link) const {
-  return {transport_.get_local_node().asn, Role::kProbe, link.id.value};
 }
 
 void DetectorHolds::add_reported_holds(const Alert& alert) {
@@ -300,8 +298,11 @@ bool DetectorHolds::is_detector_connected(const std::string& name) const {
   return std::ranges::any_of(probes_.get_links(), [&](const Link& link) {
     if (!link.probe || (!name.empty() && name != kDetectorActorPrefix + link.id.value))
       return false;
-    const auto status = transport_.get_peer_status(get_probe_node(link));
-    return status && status->is_responsive;
+    return std::ranges::any_of(list_probe_nodes(transport_.get_local_node().asn, {&link, 1}),
+                               [&](const NodeId& probe) {
+                                 const auto status = transport_.get_peer_status(probe);
+                                 return status && status->is_responsive;
+                               });
   });
 }
 

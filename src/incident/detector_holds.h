@@ -57,7 +57,6 @@ class DetectorHolds {
   void remove_expired_holds();
   void send_changed_holds();
   wire::Envelope encode_holds(const std::function<bool(const HoldKey&)>& is_selected) const;
-  NodeId get_probe_node(const Link& link) const;
   bool is_held(const FloodReport& report) const;
   // Returns the timed silence that applies to `report` at `time`, or null.
   const TargetEntry* find_timed_silence(const FloodReport& report, WallTime time) const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/fault_counter.h"
+#include "trace/probe_nodes.h"
 
 namespace bifrost {
 namespace {
@@ -34,11 +35,12 @@ tl::expected<CaptureAge, CaptureTimeError> ClockReadings::get_age(WallTime captu
 CaptureClock::CaptureClock(EventLoop& loop, const Transport& transport, const RosterHolder& roster,
                            const std::vector<Link>& links)
     : loop_(loop), transport_(transport), roster_(roster) {
-  for (const Link& link : links) {
-    if (link.probe)
-      probes_.push_back({transport.get_local_node().asn, Role::kProbe, link.id.value});
-  }
+  set_links(links);
   record_anchor();
+}
+
+void CaptureClock::set_links(const std::vector<Link>& links) {
+  probes_ = list_probe_nodes(transport_.get_local_node().asn, links);
 }
 
 void CaptureClock::record_anchor() {

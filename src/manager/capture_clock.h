@@ -47,6 +47,7 @@ class CaptureClock {
   CaptureClock(EventLoop& loop, const Transport& transport, const RosterHolder& roster,
                const std::vector<Link>& links);
 
+  void set_links(const std::vector<Link>& links);
   ClockReadings read_clocks() const;
 
  private:

@@ -3,18 +3,37 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 
 #include "common/fault_counter.h"
+#include "common/protocol_limits.h"
+#include "manager/lag_samples.h"
 
 namespace bifrost {
 namespace {
 
-// A probe that has answered none of its requests for this long is taken for frozen.
-constexpr Duration kSilenceTimeout = 1s;
-constexpr Duration kSilencePollInterval = 20ms;
-constexpr Duration kProbePingMargin = 160ms;  // Allows for a long lookup.
-// A probe that has answered after a timeout is slow, not frozen, for this long.
-constexpr Duration kLateResponseMemory = 60s;
+using wire::Envelope;
+
+constexpr Duration kSilencePollInterval = ProbeConnections::kSilencePollInterval;
+constexpr Duration kFirstLagSampleRetryDelay = 20ms;
+
+// These move `request` into `message`, and return the type of its response.
+Envelope::BodyCase set_request(wire::LookupRequest& request, Envelope& message) {
+  *message.mutable_lookup_request() = std::move(request);
+  return Envelope::kLookupResponse;
+}
+Envelope::BodyCase set_request(wire::SampleRequest& request, Envelope& message) {
+  *message.mutable_sample_request() = std::move(request);
+  return Envelope::kSampleResponse;
+}
+Envelope::BodyCase set_request(wire::EvidenceRequest& request, Envelope& message) {
+  *message.mutable_evidence_request() = std::move(request);
+  return Envelope::kEvidenceResponse;
+}
+Envelope::BodyCase set_request(wire::SummaryRequest& request, Envelope& message) {
+  *message.mutable_summary_request() = std::move(request);
+  return Envelope::kSummaryResponse;
+}
 
 // The downcast is safe because a call accepts only its own response type.
 template <typename Response>
@@ -24,99 +43,92 @@ auto make_response_handler(ProbeClient::Callback<Response> on_done) {
   };
 }
 
-}  // namespace
-
-template <typename Response>
-void ProbePool::set_response_handler(wire::Envelope::BodyCase type,
-                                     Response* (wire::Envelope::*get_response)()) {
-  transport_.set_handler(type, [this, get_response](const NodeId& sender, wire::Envelope& message) {
-    const auto probe = probes_.find({sender.name});
-    if (probe == probes_.end()) return;
-    if (probe->second.has_timed_out) probe->second.late_response_time = loop_.now();
-    probe->second.record_response();
-    Response& response = *(message.*get_response)();
-    const auto call = calls_.find(response.request_id());
-    if (call == calls_.end() || call->second.link != probe->first ||
-        call->second.response_type != message.body_case()) {
-      return;
-    }
-    if (response.is_busy()) {
-      fail_call(call->first, ErrorCode::kBusy);
-    } else {
-      calls_.extract(call).mapped().on_done(&response);
-    }
-  });
+// `status` is that of a further probe of the link.
+void add_lag_status(const wire::ProbeStatus& status, wire::ProbeStatus& sum) {
+  sum.set_is_recording(sum.is_recording() && status.is_recording());
+  sum.set_coverage_fraction(std::min(sum.coverage_fraction(), status.coverage_fraction()));
+  sum.set_inbound_pps(sum.inbound_pps() + status.inbound_pps());
+  sum.set_outbound_pps(sum.outbound_pps() + status.outbound_pps());
+  sum.set_inbound_bps(sum.inbound_bps() + status.inbound_bps());
+  sum.set_outbound_bps(sum.outbound_bps() + status.outbound_bps());
+  sum.mutable_input_errors()->MergeFrom(status.input_errors());
+  sum.mutable_input_warnings()->MergeFrom(status.input_warnings());
 }
+
+}  // namespace
 
 ProbePool::ProbePool(EventLoop& loop, Transport& transport, RosterHolder& roster,
                      std::vector<Link> links)
-    : loop_(loop),
-      transport_(transport),
-      roster_(roster),
-      configured_links_(links),
-      links_(std::move(links)),
-      // Random, so that a response to an earlier process of this manager matches nothing.
-      next_call_id_(loop.generate_random() >> 16) {
-  for (const Link& link : links_) {
-    if (link.probe) probes_.try_emplace(link.id);
+    : loop_(loop), transport_(transport), roster_(roster), connections_(loop, transport) {
+  set_links(std::move(links));
+  roster.subscribe([this] { update_links(); });
+}
+
+void ProbePool::set_links(std::vector<Link> links) {
+  configured_links_ = links;
+  std::map<LinkId, LinkProbes> previous_probes = std::exchange(link_probes_, {});
+  std::set<ProbedLink> probed_links;
+  for (Link& link : links) {
+    // A kept link remembers when its peer joined the alliance.
+    const auto previous = std::ranges::find(links_, link.id, &Link::id);
+    if (previous != links_.end() && link.is_member_link() && previous->peer_asn == link.peer_asn) {
+      link.peer_join_version = previous->peer_join_version;
+    }
+    if (!link.probe) continue;
+    link_probes_.insert(previous_probes.extract(link.id));
+    std::vector<ProbedLink>& probes = link_probes_[link.id].probes = {};
+    for (const std::string& name : link.list_probe_names()) probes.push_back({name, link.id});
+    probed_links.insert(probes.begin(), probes.end());
   }
-  using wire::Envelope;
-  set_response_handler(Envelope::kLookupResponse, &Envelope::mutable_lookup_response);
-  set_response_handler(Envelope::kSampleResponse, &Envelope::mutable_sample_response);
-  set_response_handler(Envelope::kEvidenceResponse, &Envelope::mutable_evidence_response);
-  set_response_handler(Envelope::kSummaryResponse, &Envelope::mutable_summary_response);
-  transport.set_handler(Envelope::kProbeStatus, [this](const NodeId& sender, Envelope& message) {
-    handle_status(sender, message.probe_status());
-  });
-  transport.set_handler(Envelope::kFloodAlert, [this](const NodeId& sender, Envelope& message) {
-    const LinkId link{sender.name};
-    if (alert_handler_ && probes_.contains(link)) alert_handler_(link, message.flood_alert());
-  });
-  transport.add_connection_handler([this](const NodeId& peer, bool is_connected) {
-    handle_connection_change(peer, is_connected);
-  });
+  links_ = std::move(links);
+  connections_.set_links(probed_links);
+  update_links();
+}
+
+void ProbePool::update_links() {
   update_link_kinds();
-  build_setup();
-  roster.subscribe([this] {
-    update_link_kinds();
-    build_setup();
-    for (const Link& link : links_) send_setup(link);
-  });
+  send_setup();
+  for (const auto& handler : link_handlers_) handler();
 }
 
-NodeId ProbePool::get_node(const LinkId& link) const {
-  return {transport_.get_local_node().asn, Role::kProbe, link.value};
+void ProbePool::set_alert_handler(AlertHandler handler) {
+  connections_.set_alert_handler(
+      [this, handler = std::move(handler)](const ProbedLink& source, wire::FloodAlert alert) {
+        const auto probe_count = double(list_probes(source.link).size());
+        alert.set_observed_pps(probe_count * alert.observed_pps());
+        alert.set_observed_bps(probe_count * alert.observed_bps());
+        if (source.probe_name != source.link.value) alert.clear_time_ns();
+        handler(source.link, alert);
+      });
 }
 
-PeerStatus ProbePool::get_clock_status(const LinkId& link) const {
-  return transport_.get_peer_status(get_node(link)).value_or(PeerStatus{});
+std::span<const ProbedLink> ProbePool::list_probes(const LinkId& link) const {
+  const auto entry = link_probes_.find(link);
+  return entry == link_probes_.end() ? std::span<const ProbedLink>() : entry->second.probes;
 }
 
-// A frozen probe delays only the calls until the first timeout. Missed heartbeats alone also occur
-// on a healthy machine that is short of CPU, and they take several seconds to show.
+uint64_t ProbePool::get_coverage_version(const LinkId& link) const {
+  boost::container::small_vector<uint64_t, 4> versions;
+  for (const ProbedLink& probe : list_probes(link)) {
+    versions.push_back(connections_.get_state(probe).status.coverage_version());
+  }
+  return merge_coverage_versions({versions.data(), versions.size()});
+}
+
 bool ProbePool::is_available(const LinkId& link) const {
-  const auto probe = probes_.find(link);
-  if (probe == probes_.end()) return false;
-  // Each query asks this for every probe, so the usual case avoids computing the peer's status.
-  if (probe->second.is_connected && !probe->second.has_timed_out) return true;
-  const auto status = transport_.get_peer_status(get_node(link));
-  if (!status || !probe->second.has_timed_out) return status.has_value();
-  const TimePoint now = loop_.now();
-  return status->is_responsive && now - probe->second.first_request_time.value_or(now) <
-                                      kSilenceTimeout + status->overload_allowance;
+  const std::span<const ProbedLink> probes = list_probes(link);
+  return !probes.empty() && std::ranges::all_of(probes, [&](const ProbedLink& probe) {
+    return connections_.is_available(probe);
+  });
 }
 
 bool ProbePool::detect_silence(const LinkId& link) {
-  if (probes_.at(link).late_response_time > loop_.now() - kLateResponseMemory) return false;
-  const NodeId node = get_node(link);
-  const auto status = transport_.get_peer_status(node);
-  if (!status) return false;
-  const std::optional<TimePoint>& request_time = probes_.at(link).first_request_time;
-  if (request_time && loop_.now() - *request_time >=
-                          status->round_trip + kSilencePollInterval + status->overload_allowance) {
-    transport_.send_ping(node);
+  const std::span<const ProbedLink> probes = list_probes(link);
+  if (probes.size() == 1) return connections_.detect_silence(probes.front());
+  for (const ProbedLink& probe : probes) {
+    if (connections_.detect_silence(probe)) connections_.abort_calls(probe, ErrorCode::kTimeout);
   }
-  return status->is_silent(kProbePingMargin);
+  return false;
 }
 
 void ProbePool::poll_silence(Timer& timer, std::function<void()> check) {
@@ -139,123 +151,138 @@ size_t ProbePool::count_connected_replicas() const {
          });
 }
 
-bool ProbePool::admit_call(const Call& call) {
-  if (call.charged_byte_count == 0 ||
-      probes_.at(call.link).lookup_budget.try_spend(call.charged_byte_count, call.requester,
+bool ProbePool::admit_lookup(const LinkId& link, const wire::LookupRequest& request) {
+  const auto is_reachable = [&](const ProbedLink& probe) {
+    return connections_.is_available(probe);
+  };
+  if (!request.has_watch() || request.samples().ages_ms().empty() ||
+      std::ranges::none_of(list_probes(link), is_reachable) ||
+      link_probes_.at(link).lookup_budget.try_spend(request.ByteSizeLong(),
+                                                    Asn{request.requester_asn()},
                                                     count_connected_replicas(), loop_.now())) {
     return true;
   }
   static FaultCounter refusals("lookups_over_budget_total",
                                "Lookups that exceeded a probe's bandwidth budget.");
-  refusals.record(loop_, "incidents exceed the lookup budget of link {}", call.link);
+  refusals.record(loop_, "incidents exceed the lookup budget of link {}", link);
   return false;
 }
 
-template <typename Request>
-void ProbePool::start_call(Request* (wire::Envelope::*get_request)(), Request request,
-                           Duration timeout, Call call) {
-  const uint64_t id = next_call_id_++;
-  request.set_request_id(id);
-  wire::Envelope message;
-  *(message.*get_request)() = std::move(request);
-  const bool is_probe_available = is_available(call.link);
-  if (is_probe_available && !admit_call(call)) {
-    call.timer = loop_.schedule(0s, [this, id] { fail_call(id, ErrorCode::kBusy); });
-  } else if (is_probe_available && transport_.send(get_node(call.link), message)) {
-    static auto& call_count = get_counter("probe_calls_total", "Requests sent to own probes.");
-    call_count.Increment();
-    std::optional<TimePoint>& first_request_time = probes_.at(call.link).first_request_time;
-    if (!first_request_time) first_request_time = loop_.now();
-    call.timer = loop_.schedule(timeout + get_clock_status(call.link).overload_allowance,
-                                [this, id] { fail_call(id, ErrorCode::kTimeout); });
-  } else {
-    call.timer = loop_.schedule(0s, [this, id] { fail_call(id, ErrorCode::kUnavailable); });
+template <typename Request, typename Response>
+void ProbePool::call_probe(const ProbedLink& target, Request request, Duration timeout,
+                           Callback<Response> on_done) {
+  if constexpr (std::is_same_v<Response, wire::SampleResponse>) {
+    on_done = [this, name = target.probe_name,
+               on_translated = std::move(on_done)](Result<Response> response) {
+      if (response) {
+        const PeerStatus status = connections_.get_peer_status(name).value_or(PeerStatus{});
+        *response->mutable_reference() = to_wire(status.to_local_time(response->reference()));
+      }
+      on_translated(std::move(response));
+    };
   }
-  calls_.emplace_hint(calls_.end(), id, std::move(call));
+  const uint64_t id = connections_.generate_request_id();
+  request.set_request_id(id);
+  Envelope message;
+  const Envelope::BodyCase response_type = set_request(request, message);
+  connections_.start_call(target, id, message, response_type, timeout,
+                          make_response_handler(std::move(on_done)));
+}
+
+template <typename Request, typename Response>
+void ProbePool::call_link(const LinkId& link, Request request, Duration timeout,
+                          Callback<Response> on_done) {
+  const std::span<const ProbedLink> probes = list_probes(link);
+  if (probes.size() <= 1) {
+    return call_probe(probes.empty() ? ProbedLink{.link = link} : probes.front(),
+                      std::move(request), timeout, std::move(on_done));
+  }
+  struct LagCall {
+    Request request;
+    size_t pending_count = 0;
+    Callback<Response> on_done;
+    LagResponses<Response> lag;
+  };
+  const auto call =
+      std::make_shared<LagCall>(std::move(request), probes.size(), std::move(on_done));
+  const Callback<Response> add_response = [call](Result<Response> response) {
+    LagResponses<Response>& lag = call->lag;
+    response ? lag.responses.push_back(std::move(*response))
+             : lag.errors.push_back(response.error());
+    if (--call->pending_count > 0) return;
+    if (lag.responses.empty()) return call->on_done(tl::unexpected(lag.errors.front()));
+    call->on_done(merge_responses(call->request, lag));
+  };
+  for (const ProbedLink& probe : probes) call_probe(probe, call->request, timeout, add_response);
 }
 
 void ProbePool::request_lookup(const LinkId& link, wire::LookupRequest request, Duration timeout,
                                Callback<wire::LookupResponse> on_done) {
-  Call call{link, wire::Envelope::kLookupResponse, make_response_handler(std::move(on_done))};
-  if (request.has_watch() && !request.samples().ages_ms().empty()) {
-    call.charged_byte_count = request.ByteSizeLong();
-    call.requester = Asn{request.requester_asn()};
+  if (!admit_lookup(link, request)) {
+    return connections_.refuse_call({.link = link}, ErrorCode::kBusy,
+                                    make_response_handler(std::move(on_done)));
   }
-  start_call(&wire::Envelope::mutable_lookup_request, std::move(request), timeout, std::move(call));
+  request.set_reports_idle_directions(list_probes(link).size() > 1);
+  call_link(link, std::move(request), timeout, std::move(on_done));
 }
 
 void ProbePool::request_samples(const LinkId& link, wire::SampleRequest request, Duration timeout,
                                 Callback<wire::SampleResponse> on_done) {
-  on_done = [this, link,
-             on_translated = std::move(on_done)](Result<wire::SampleResponse> response) {
-    if (response) {
-      *response->mutable_reference() =
-          to_wire(get_clock_status(link).to_local_time(response->reference()));
-    }
-    on_translated(std::move(response));
-  };
-  start_call(&wire::Envelope::mutable_sample_request, std::move(request), timeout,
-             {link, wire::Envelope::kSampleResponse, make_response_handler(std::move(on_done))});
+  const size_t probe_count = list_probes(link).size();
+  if (probe_count <= 1) return call_link(link, std::move(request), timeout, std::move(on_done));
+  request.set_max_profile_count(
+      (std::min<size_t>(request.max_profile_count(), kMaxSamplesPerQuery - probe_count) +
+       probe_count - 1) /
+      probe_count);
+  const TimePoint now = loop_.now();
+  const bool has_ended =
+      request.has_before_ns() && request.before_ns() < (now - 1s).time_since_epoch().count();
+  const Duration wait = has_ended ? 0s : std::min<Duration>(1ms * request.timeout_ms(), timeout);
+  poll_lag_samples(link, request, now + wait, timeout - wait, kFirstLagSampleRetryDelay,
+                   std::move(on_done));
+}
+
+// The probes cannot wait for `min_count` themselves, because one of them may have all the traffic.
+void ProbePool::poll_lag_samples(const LinkId& link, const wire::SampleRequest& request,
+                                 TimePoint deadline, Duration timeout, Duration retry_delay,
+                                 Callback<wire::SampleResponse> on_done) {
+  wire::SampleRequest immediate_request = request;
+  immediate_request.clear_min_count();
+  const Duration remaining_time = std::max<Duration>(deadline - loop_.now(), 0s);
+  call_link<wire::SampleRequest, wire::SampleResponse>(
+      link, std::move(immediate_request), remaining_time + timeout,
+      [=, this, on_done = std::move(on_done)](Result<wire::SampleResponse> response) {
+        const uint32_t min_count = std::min(request.min_count(), request.max_count());
+        if (!response || response->offered_count() >= min_count || loop_.now() >= deadline) {
+          return on_done(std::move(response));
+        }
+        const auto timer = retry_timers_.emplace(retry_timers_.end());
+        *timer = loop_.schedule(std::min(retry_delay, deadline - loop_.now()), [=, this] {
+          poll_lag_samples(link, request, deadline, timeout, 2 * retry_delay, on_done);
+          retry_timers_.erase(timer);
+        });
+      });
 }
 
 void ProbePool::request_evidence(const LinkId& link, wire::EvidenceRequest request,
                                  Duration timeout, Callback<wire::EvidenceResponse> on_done) {
-  start_call(&wire::Envelope::mutable_evidence_request, std::move(request), timeout,
-             {link, wire::Envelope::kEvidenceResponse, make_response_handler(std::move(on_done))});
+  call_link(link, std::move(request), timeout, std::move(on_done));
 }
 
 void ProbePool::request_summary(const LinkId& link, wire::SummaryRequest request, Duration timeout,
                                 Callback<wire::SummaryResponse> on_done) {
-  start_call(&wire::Envelope::mutable_summary_request, std::move(request), timeout,
-             {link, wire::Envelope::kSummaryResponse, make_response_handler(std::move(on_done))});
-}
-
-void ProbePool::fail_call(uint64_t id, ErrorCode code) {
-  const auto node = calls_.extract(id);
-  const Call& call = node.mapped();
-  call.on_done(record_failure(call.link, code));
+  call_link(link, std::move(request), timeout, std::move(on_done));
 }
 
 tl::unexpected<Error> ProbePool::record_failure(const LinkId& link, ErrorCode code) {
-  if (code == ErrorCode::kTimeout) probes_.at(link).has_timed_out = true;
-  auto error = make_error(code, "the probe of link {} {}", link,
-                          code == ErrorCode::kTimeout ? "timed out"
-                          : code == ErrorCode::kBusy  ? "is busy"
-                                                      : "is unavailable");
-  static FaultCounter failures("probe_calls_failed_total", "Requests that a probe did not serve.");
-  failures.record(loop_, "{}", error.value().message);
-  return error;
-}
-
-void ProbePool::handle_status(const NodeId& sender, const wire::ProbeStatus& status) {
-  const auto entry = probes_.find({sender.name});
-  if (entry == probes_.end()) return;
-  auto& [link, probe] = *entry;
-  probe.status = status;
-  probe.first_request_time.reset();  // The response may have been dropped from a full send queue.
-  if (status.has_sealed_through_ns()) {
-    probe.sealed_through = get_clock_status(link).to_local_time(status.sealed_through_ns()) -
-                           get_clock_status(link).clock_error;
-  } else {
-    probe.sealed_through.reset();
+  const std::span<const ProbedLink> probes = list_probes(link);
+  std::optional<Error> error;
+  for (const ProbedLink& probe : probes) {
+    if (probes.size() == 1 || connections_.awaits_response(probe)) {
+      error = connections_.record_failure(probe, code);
+    }
   }
-}
-
-void ProbePool::handle_connection_change(const NodeId& peer, bool is_connected) {
-  const LinkId link{peer.name};
-  if (peer != get_node(link) || !probes_.contains(link)) return;
-  Probe& probe = probes_.at(link);
-  probe.is_connected = is_connected;
-  probe.status.Clear();
-  probe.record_response();
-  if (is_connected) {
-    send_setup(*std::ranges::find(links_, link, &Link::id));
-    return;
-  }
-  for (auto& [id, call] : calls_) {
-    if (call.link != link) continue;
-    call.timer = loop_.schedule(0s, [this, id = id] { fail_call(id, ErrorCode::kUnavailable); });
-  }
+  return tl::unexpected(error ? *error : connections_.record_failure({.link = link}, code));
 }
 
 // A removal spreads without the operator, and makes the link to that network an edge. An addition
@@ -275,16 +302,9 @@ void ProbePool::update_link_kinds() {
   }
 }
 
-void ProbePool::set_peer_tables(const std::vector<Link>& links) {
-  for (Link& link : links_) {
-    const auto reloaded = std::ranges::find(links, link.id, &Link::id);
-    if (reloaded != links.end()) link.peer_table = reloaded->peer_table;
-  }
-}
-
-void ProbePool::build_setup() {
-  wire::ProbeSetup& setup = *setup_.mutable_probe_setup();
-  setup.Clear();
+void ProbePool::send_setup() {
+  Envelope message;
+  wire::ProbeSetup& setup = *message.mutable_probe_setup();
   const Asn local_asn = transport_.get_local_node().asn;
   const auto roster = roster_.get();
   for (const Member& member : roster->get_members()) {
@@ -294,30 +314,46 @@ void ProbePool::build_setup() {
     }
   }
   const std::string bytes = setup.SerializeAsString();
-  setup.set_protected_space_id(XXH3_64bits(bytes.data(), bytes.size()) | 1);
+  protected_space_id_ = XXH3_64bits(bytes.data(), bytes.size()) | 1;
+  setup.set_protected_space_id(protected_space_id_);
   for (const Link& link : links_) {
     if (link.kind == wire::LINK_KIND_IXP) setup.add_ixp_links(link.id.value);
   }
+  connections_.set_setup(std::move(message));
 }
 
-void ProbePool::send_setup(const Link& link) {
-  transport_.send(get_node(link.id), setup_);
+ProbeView ProbePool::build_view(const Link& link) const {
+  const std::span<const ProbedLink> probes = list_probes(link.id);
+  ProbeView view{.link = link, .is_connected = true};
+  std::optional<TimePoint> sealed_through = TimePoint::max();
+  for (const ProbedLink& probe : probes) {
+    const ProbeConnections::LinkState& state = connections_.get_state(probe);
+    sealed_through = std::min(sealed_through, state.sealed_through);
+    if (&probe == probes.data()) {
+      view.status = state.status;
+    } else {
+      add_lag_status(state.status, view.status);
+    }
+    const std::optional<PeerStatus> status = connections_.get_peer_status(probe.probe_name);
+    if (!status) {
+      view.is_connected = false;
+      view.disconnected_probe_names.push_back(probe.probe_name);
+      continue;
+    }
+    view.clock_offset =
+        std::max(view.clock_offset, status->wall_clock_offset, [](Duration left, Duration right) {
+          return std::chrono::abs(left) < std::chrono::abs(right);
+        });
+    view.round_trip = std::max(view.round_trip, status->round_trip);
+  }
+  if (sealed_through) view.sealed_through = loop_.wall_now() - (loop_.now() - *sealed_through);
+  return view;
 }
 
 std::vector<ProbeView> ProbePool::get_probes() const {
   std::vector<ProbeView> views;
   for (const Link& link : links_) {
-    if (!link.probe) continue;
-    const Probe& probe = probes_.at(link.id);
-    ProbeView& view = views.emplace_back(ProbeView{.link = link, .status = probe.status});
-    if (probe.sealed_through) {
-      view.sealed_through = loop_.wall_now() - (loop_.now() - *probe.sealed_through);
-    }
-    if (const auto status = transport_.get_peer_status(get_node(link.id))) {
-      view.is_connected = true;
-      view.clock_offset = status->wall_clock_offset;
-      view.round_trip = status->round_trip;
-    }
+    if (link.probe) views.push_back(build_view(link));
   }
   return views;
 }

@@ -1,11 +1,13 @@
-// A manager's connections to its own probes: calls with timeouts, setup, status and alerts.
+// A manager's links, and their probes. A link on several probes, a LAG, looks like a link on one.
 #pragma once
 
+#include <list>
 #include <map>
 #include <optional>
 
 #include "common/event_loop.h"
 #include "manager/lookup_budget.h"
+#include "manager/probe_connections.h"
 #include "roster/roster.h"
 #include "trace/probe_client.h"
 
@@ -13,20 +15,22 @@ namespace bifrost {
 
 struct ProbeView {
   Link link;
-  bool is_connected = false;
+  bool is_connected = false;               // To all of its probes.
   std::optional<WallTime> sealed_through;  // On the local clock. Kept while the probe is down.
   Duration clock_offset{};                 // The probe's wall clock minus the local one.
   Duration round_trip{};
   wire::ProbeStatus status;  // The latest one on the current connection.
+  std::vector<std::string> disconnected_probe_names;
 };
 
 class ProbePool final : public ProbeClient {
  public:
+  // The rates of `alert` are estimates for the whole link.
   using AlertHandler = std::function<void(const LinkId& link, const wire::FloodAlert& alert)>;
 
   ProbePool(EventLoop& loop, Transport& transport, RosterHolder& roster, std::vector<Link> links);
 
-  // A member link whose peer no roster lists counts as an external one. The elements stay in place.
+  // A member link whose peer no roster lists counts as an external one.
   const std::vector<Link>& get_links() const override { return links_; }
   void request_lookup(const LinkId& link, wire::LookupRequest request, Duration timeout,
                       Callback<wire::LookupResponse> on_done) override;
@@ -38,17 +42,16 @@ class ProbePool final : public ProbeClient {
                        Callback<wire::SummaryResponse> on_done);
 
   // Changes with the protected prefixes. A summary may omit the destinations outside them.
-  uint64_t get_protected_space_id() const { return setup_.probe_setup().protected_space_id(); }
+  uint64_t get_protected_space_id() const { return protected_space_id_; }
 
   // Summaries of another version may lack a gap. Returns 0 if the probe has reported none.
-  uint64_t get_coverage_version(const LinkId& link) const {
-    return probes_.at(link).status.coverage_version();
-  }
+  uint64_t get_coverage_version(const LinkId& link) const;
 
-  // False when a call would fail at once with kUnavailable.
+  // False when a call to one of the link's probes would fail at once with kUnavailable.
   bool is_available(const LinkId& link) const;
   // Pings a probe that has been slow to respond. Returns true once the reply to that is overdue,
   // unless the probe has recently answered after a timeout. Call it from poll_silence().
+  // For a LAG, ends the calls to such a probe instead, so that the others answer for the link.
   bool detect_silence(const LinkId& link);
   // Runs `check` periodically until `timer` is canceled or destroyed.
   void poll_silence(Timer& timer, std::function<void()> check);
@@ -57,66 +60,47 @@ class ProbePool final : public ProbeClient {
 
   // One per probed link.
   std::vector<ProbeView> get_probes() const;
-  void set_alert_handler(AlertHandler handler) { alert_handler_ = std::move(handler); }
-  // For a reload: takes the tables of those of `links` that the pool has.
-  void set_peer_tables(const std::vector<Link>& links);
+  void set_alert_handler(AlertHandler handler);
+
+  // For a reload. The calls of a removed link fail.
+  void set_links(std::vector<Link> links);
+  // `handler` runs after each change of get_links().
+  void add_link_handler(std::function<void()> handler) {
+    link_handlers_.push_back(std::move(handler));
+  }
 
  private:
-  struct Probe {
-    wire::ProbeStatus status;
-    std::optional<TimePoint> sealed_through;
+  struct LinkProbes {
+    std::vector<ProbedLink> probes;
     LookupBudget lookup_budget;
-    bool is_connected = false;  // False also for a connection that predates the pool.
-    TimePoint late_response_time = TimePoint::min();
-    // These describe the time since the probe's latest response.
-    std::optional<TimePoint> first_request_time;
-    bool has_timed_out = false;
-
-    void record_response() {
-      first_request_time.reset();
-      has_timed_out = false;
-    }
   };
 
-  using ResponseHandler =
-      std::function<void(const Result<google::protobuf::MessageLite*>& response)>;
-
-  struct Call {
-    LinkId link;
-    wire::Envelope::BodyCase response_type;
-    ResponseHandler on_done;
-    Timer timer;
-    size_t charged_byte_count = 0;  // Against the probe's LookupBudget.
-    Asn requester;
-  };
-
-  NodeId get_node(const LinkId& link) const;
-  PeerStatus get_clock_status(const LinkId& link) const;
-  template <typename Response>
-  void set_response_handler(wire::Envelope::BodyCase type,
-                            Response* (wire::Envelope::*get_response)());
-  template <typename Request>
-  void start_call(Request* (wire::Envelope::*get_request)(), Request request, Duration timeout,
-                  Call call);
+  std::span<const ProbedLink> list_probes(const LinkId& link) const;
+  template <typename Request, typename Response>
+  void call_probe(const ProbedLink& target, Request request, Duration timeout,
+                  Callback<Response> on_done);
+  template <typename Request, typename Response>
+  void call_link(const LinkId& link, Request request, Duration timeout, Callback<Response> on_done);
+  void poll_lag_samples(const LinkId& link, const wire::SampleRequest& request, TimePoint deadline,
+                        Duration timeout, Duration retry_delay,
+                        Callback<wire::SampleResponse> on_done);
   size_t count_connected_replicas() const;
-  bool admit_call(const Call& call);
-  void fail_call(uint64_t id, ErrorCode code);
-  void handle_status(const NodeId& sender, const wire::ProbeStatus& status);
-  void handle_connection_change(const NodeId& peer, bool is_connected);
+  bool admit_lookup(const LinkId& link, const wire::LookupRequest& request);
+  void update_links();
   void update_link_kinds();
-  void build_setup();
-  void send_setup(const Link& link);
+  void send_setup();
+  ProbeView build_view(const Link& link) const;
 
   EventLoop& loop_;
   Transport& transport_;
   const RosterHolder& roster_;
-  const std::vector<Link> configured_links_;
+  ProbeConnections connections_;
+  std::vector<Link> configured_links_;
   std::vector<Link> links_;
-  std::map<LinkId, Probe> probes_;
-  wire::Envelope setup_;
-  uint64_t next_call_id_;
-  std::map<uint64_t, Call> calls_;
-  AlertHandler alert_handler_;
+  std::map<LinkId, LinkProbes> link_probes_;
+  uint64_t protected_space_id_ = 0;
+  std::list<Timer> retry_timers_;
+  std::vector<std::function<void()>> link_handlers_;
 };
 
 }  // namespace bifrost

@@ -6,6 +6,7 @@
 #include "common/link_result.h"
 #include "common/metrics.h"
 #include "common/peer_table.h"
+#include "manager/lag_answers.h"
 #include "packet/sample_batch.h"
 #include "profile/flooding_peers.h"
 #include "trace/validation.h"
@@ -61,28 +62,6 @@ TimePoint get_sufficient_summary_end(const IncomingRequest& request) {
 // so these queries cause at most 50 summary requests a second, or one per probe in 2 s.
 Duration get_max_summary_age(const wire::Query& query, int64_t probe_count) {
   return query.samples().ages_ms().empty() ? std::min<Duration>(probe_count * 20ms, 2s) : 0s;
-}
-
-wire::LookupResponse make_unknown_response(const wire::SampleBatch& batch, ErrorCode cause) {
-  const SampleBatchView samples = *SampleBatchView::create(batch);
-  std::vector<uint32_t> indexes(samples.size());
-  std::iota(indexes.begin(), indexes.end(), 0);
-  wire::DirectionResult result;
-  *result.mutable_unknown() = encode_index_set(indexes);
-  wire::Gap& gap = *result.add_gaps();
-  gap.set_reason(cause == ErrorCode::kBusy ? wire::GAP_REASON_BUSY : wire::GAP_REASON_PROBE_DOWN);
-  gap.set_lost_fraction(1);
-  if (!samples.empty()) {
-    gap.set_start_age_ms(to_milliseconds(samples.get_max_age() + samples.get_window_before()));
-    gap.set_end_age_ms(
-        std::max<int64_t>(0, to_milliseconds(samples.get_min_age() - samples.get_window_after())));
-  }
-  wire::LookupResponse response;
-  for (const Direction direction : {wire::DIRECTION_IN, wire::DIRECTION_OUT}) {
-    result.set_direction(direction);
-    *response.add_results() = result;
-  }
-  return response;
 }
 
 // The requester learns neither the other peers of an IXP port nor any peer's normal rate.
@@ -150,6 +129,7 @@ struct QueryResponder::PendingQuery {
   Duration idle_timeout;
   TimePoint progress_time;
   wire::QueryAnswer answer;
+  std::shared_ptr<const std::vector<Link>> links;
   std::vector<const Link*> pending_links;     // Empty once the query is answered.
   std::optional<wire::LookupRequest> lookup;  // Built for the first probe that needs it.
   Timer timer;
@@ -165,10 +145,20 @@ QueryResponder::QueryResponder(EventLoop& loop, ProbePool& probes,
     : loop_(loop),
       probes_(probes),
       report_enforcement_(std::move(report_enforcement)),
-      place_limits_(std::move(place_limits)),
-      parallel_links_(list_parallel_links(probes.get_links())) {
-  for (const Link& link : probes.get_links()) {
-    if (link.probe) pruners_.try_emplace(link.id, loop, probes, link.id);
+      place_limits_(std::move(place_limits)) {
+  update_links();
+  probes.add_link_handler([this] { update_links(); });
+}
+
+// The pruner of a removed link stays, because callbacks may refer to it.
+void QueryResponder::update_links() {
+  links_ = std::make_shared<const std::vector<Link>>(probes_.get_links());
+  parallel_links_ = list_parallel_links(*links_);
+  probed_link_count_ = 0;
+  for (const Link& link : *links_) {
+    if (!link.probe) continue;
+    pruners_.try_emplace(link.id, loop_, probes_, link.id);
+    ++probed_link_count_;
   }
 }
 
@@ -190,12 +180,13 @@ void QueryResponder::handle_query(const IncomingRequest& request, ReplyFunction 
         std::min(query->idle_timeout, kMaxIncidentIdleTimeout + overload_allowance);
     query->answer.mutable_parallel_links()->Add(parallel_links_.begin(), parallel_links_.end());
   }
-  if (message.is_survey() && pruners_.size() > kMaxSurveyedProbeCount &&
+  if (message.is_survey() && probed_link_count_ > kMaxSurveyedProbeCount &&
       get_effective_priority(*request.request) != wire::PRIORITY_LATER_ROUND) {
     return send_answer(*query);
   }
   query->answer.set_is_scope_absent(message.is_survey());
-  for (const Link& link : probes_.get_links()) {
+  query->links = links_;
+  for (const Link& link : *links_) {
     if (link.probe) {
       query->pending_links.push_back(&link);
     } else {
@@ -218,11 +209,11 @@ void QueryResponder::handle_query(const IncomingRequest& request, ReplyFunction 
   std::shared_ptr<const QueryScope> scope;
   const bool has_leases = message.has_watch() && !build_report(request).leases().empty();
   if (auto value = get_query_scope(message, request.reference, has_leases)) {
-    value->max_summary_age = get_max_summary_age(message, pruners_.size());
+    value->max_summary_age = get_max_summary_age(message, probed_link_count_);
     scope = std::make_shared<const QueryScope>(std::move(*value));
   }
   // Under overload, more incidents share each summary.
-  const Duration interval = std::max(get_summary_interval(*request.request, pruners_.size()),
+  const Duration interval = std::max(get_summary_interval(*request.request, probed_link_count_),
                                      std::min(overload_allowance / 2, query->idle_timeout / 4));
   const TimePoint sufficient_end = get_sufficient_summary_end(request);
   for (const Link* link : std::vector(query->pending_links)) {

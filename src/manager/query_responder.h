@@ -29,6 +29,7 @@ class QueryResponder {
  private:
   struct PendingQuery;
 
+  void update_links();
   void handle_verdict(const std::shared_ptr<PendingQuery>& query, const Link* link,
                       bool needs_lookup);
   void handle_response(const std::shared_ptr<PendingQuery>& query, const Link* link,
@@ -44,6 +45,8 @@ class QueryResponder {
   ProbePool& probes_;
   EnforcementReporter report_enforcement_;
   LimitPlacer place_limits_;
+  std::shared_ptr<const std::vector<Link>> links_;  // A copy, which pending queries keep alive.
+  size_t probed_link_count_ = 0;
   std::vector<wire::ParallelLink> parallel_links_;
   std::map<LinkId, LookupPruner> pruners_;
   TimePoint forwarded_query_time_ = TimePoint::min();  // Of the latest one.

@@ -65,8 +65,8 @@ class DigestSearcher {
   double get_window_false_matches(const SearchResult& search, Direction direction,
                                   const Prefix& destination) const;
 
-  void set_protected_prefixes(std::span<const Prefix> prefixes) {
-    protected_prefixes_ = make_prefix_set(to_address_ranges(prefixes));
+  void set_protected_prefixes(std::shared_ptr<const PrefixIndex> prefixes) {
+    protected_prefixes_ = std::move(prefixes);
   }
 
   // Call right after rotating both directions.

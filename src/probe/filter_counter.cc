@@ -56,4 +56,12 @@ std::vector<TrafficCount> FilterCounter::restart_counts(std::shared_ptr<const Fi
   return std::exchange(counts_, std::vector<TrafficCount>(filters_ ? filters_->filters.size() : 0));
 }
 
+void FilterCounter::scale_counts(double factor) {
+  for (TrafficCount& count : counts_) {
+    count.packet_count *= factor;
+    count.ttl_sum *= factor;
+    count.byte_count *= factor;
+  }
+}
+
 }  // namespace bifrost

@@ -20,6 +20,8 @@ struct FilterSet {
 class FilterCounter {
  public:
   void add_packets(const PacketBatch& batch);
+  // Lets each packet so far stand for `factor` packets.
+  void scale_counts(double factor);
 
   // Returns the counts of the previous filters, in their order, and starts to count `filters`,
   // which may be null.

@@ -17,6 +17,7 @@ PacketRecorder::PacketRecorder(EventLoop& loop, DigestStore& store,
 
 void PacketRecorder::record_packets(Direction direction, const PacketBatch& batch) {
   Recording& recording = *recordings_[direction];
+  new_packet_counts_[direction].fetch_add(batch.packet_count, std::memory_order_relaxed);
   sample_packets(batch, recording);
   // Staging evicts most of the batch from the L1 cache, so it comes last.
   recording.writer.append(batch.get_inputs());
@@ -32,6 +33,7 @@ void PacketRecorder::sample_packets(const PacketBatch& batch, Recording& recordi
   const TimePoint now = clock_.now();
   recording.rate_sampler.add_packets(batch);
   recording.filter_counter.add_packets(batch);
+  if (recording.unassigned_lost_count > 0) assign_lost_packets(recording);
   if (recording.peer_recorder) recording.peer_recorder->add_packets(batch);
   recording.silence_tracker.add_packets(batch.packet_count, now);
   if (!recording.sample_ring.is_sampling() && !recording.handshake_recorder.is_recording()) return;
@@ -53,6 +55,33 @@ void PacketRecorder::set_peer_recorder(std::unique_ptr<PeerRecorder> recorder) {
                   [&](Recording& recording) { recording.peer_recorder = std::move(recorder); });
 }
 
+void PacketRecorder::report_lost_packets(Direction direction, double packet_count) {
+  visit_recording(direction, [&](Recording& recording) {
+    recording.unassigned_lost_count += packet_count;
+    recording.loss_time = clock_.now();
+    assign_lost_packets(recording);
+  });
+  const std::lock_guard lock(progress_mutex_);
+  new_lost_counts_[direction] += packet_count;
+}
+
+// The packets of the open time slice stand for the lost ones too.
+void PacketRecorder::assign_lost_packets(Recording& recording) const {
+  constexpr Duration kMaxAssignmentDelay = 500ms;
+  if (clock_.now() - recording.loss_time > kMaxAssignmentDelay) recording.unassigned_lost_count = 0;
+  const auto lost_count = uint64_t(recording.unassigned_lost_count);
+  const double ratio = double(lost_count) / double(recording.new_packet_count);
+  if (lost_count == 0 || ratio > kMaxLossRatio) return;
+  recording.unassigned_lost_count -= double(lost_count);
+  recording.new_packet_count += lost_count;
+  recording.rate_sampler.scale_counts(1 + ratio);
+  recording.filter_counter.scale_counts(1 + ratio);
+}
+
+void PacketRecorder::mark_flow_uncertain(Direction direction, const DigestInput& input) {
+  recordings_[direction]->writer.append_uncertain(input);
+}
+
 void PacketRecorder::report_gap(Direction direction, const CoverageGap& gap) {
   const std::lock_guard lock(progress_mutex_);
   new_gaps_[direction].add_gap(gap);
@@ -67,7 +96,9 @@ std::optional<InputProgress> PacketRecorder::take_progress(Direction direction) 
   if (!recordings_[direction]) return std::nullopt;
   const std::lock_guard lock(progress_mutex_);
   const Coverage gaps = std::exchange(new_gaps_[direction], {});
-  return InputProgress{drained_through_, gaps.get_gaps(TimePoint::min(), TimePoint::max())};
+  return InputProgress{drained_through_, gaps.get_gaps(TimePoint::min(), TimePoint::max()),
+                       double(new_packet_counts_[direction].exchange(0)),
+                       std::exchange(new_lost_counts_[direction], 0)};
 }
 
 }  // namespace bifrost

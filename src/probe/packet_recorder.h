@@ -31,13 +31,17 @@ struct Recording {
   FilterCounter filter_counter;
   SilenceTracker silence_tracker;
   uint64_t new_packet_count = 0;
-  uint64_t surge_packet_count = UINT64_MAX;     // Reaching it reports a surge, once.
+  uint64_t surge_packet_count = UINT64_MAX;  // Reaching it reports a surge, once.
+  double unassigned_lost_count = 0;          // Waits for enough packets to stand for it.
+  TimePoint loss_time;
   std::unique_ptr<PeerRecorder> peer_recorder;  // Only inbound on an IXP port.
 };
 
 struct InputProgress {
   TimePoint drained_through;
   std::vector<CoverageGap> new_gaps;
+  double new_packet_count = 0;
+  double new_lost_count = 0;
 };
 
 class PacketRecorder final : public PacketSink {
@@ -52,6 +56,8 @@ class PacketRecorder final : public PacketSink {
     return direction == wire::DIRECTION_IN && records_peers_.load(std::memory_order_relaxed);
   }
   void report_gap(Direction direction, const CoverageGap& gap) override;
+  void report_lost_packets(Direction direction, double packet_count) override;
+  void mark_flow_uncertain(Direction direction, const DigestInput& input) override;
   void mark_drained(TimePoint time) override;
 
   // Null stops the recording of peers.
@@ -70,6 +76,7 @@ class PacketRecorder final : public PacketSink {
 
  private:
   void sample_packets(const PacketBatch& batch, Recording& recording);
+  void assign_lost_packets(Recording& recording) const;
 
   const Clock& clock_;
   const std::function<void()> on_surge_;
@@ -80,6 +87,8 @@ class PacketRecorder final : public PacketSink {
   std::mutex progress_mutex_;  // Guards the members below. Only the input's thread sets the time.
   TimePoint drained_through_ = clock_.now();
   std::array<Coverage, 2> new_gaps_;
+  std::array<double, 2> new_lost_counts_{};
+  std::array<std::atomic<uint64_t>, 2> new_packet_counts_{};
 };
 
 }  // namespace bifrost

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "common/protocol_limits.h"
-#include "digest/protected_space.h"
 #include "probe/search_answers.h"
 #include "trace/validation.h"
 
@@ -19,15 +18,6 @@ constexpr Duration kFastRotationInterval = 100ms;
 constexpr Duration kUrgentDetectorInterval = 25ms;
 constexpr Duration kEvidenceTimeout = 2s;
 constexpr SnapshotFormat kPrefixFormat{"prefixes", "BFRSTOP1"};
-
-Result<std::vector<Prefix>> decode_prefixes(
-    const google::protobuf::RepeatedPtrField<wire::Prefix>& messages) {
-  std::vector<Prefix> prefixes;
-  for (const wire::Prefix& message : messages) {
-    BIFROST_ASSIGN(prefixes.emplace_back(), from_wire(message));
-  }
-  return prefixes;
-}
 
 Result<> validate_direction(int direction) {
   if (wire::Direction_IsValid(direction)) return {};
@@ -53,10 +43,12 @@ ProbeService::ProbeService(EventLoop& loop, Transport& transport, DigestStore& s
     : loop_(loop),
       transport_(transport),
       store_(store),
+      link_(options.link.value.empty() ? LinkId{transport.get_local_node().name} : options.link),
+      setup_decoder_(options.setup_decoder),
       max_mirror_delay_(options.max_mirror_delay),
       status_interval_(options.status_interval),
       add_input_problems_(options.add_input_problems),
-      recorders_(loop, store),
+      recorders_(loop, store, link_),
       searcher_(loop, store, recorders_, options.max_mirror_delay),
       monitor_(loop, store, recorders_, options.rate_file_system),
       sampler_(loop, store, recorders_, options.sample_history, options.max_mirror_delay),
@@ -66,16 +58,16 @@ ProbeService::ProbeService(EventLoop& loop, Transport& transport, DigestStore& s
       learns_profiles_(options.sample_history > 0s),
       prefix_file_(loop, options.rate_file_system, kPrefixFormat),
       // The random phase staggers the syncs of probes that share a disk.
-      next_rotation_time_(loop.now() +
-                          Duration(loop.generate_random() % kRotationInterval.count())),
+      next_rotation_time_(
+          options.rotation_phase
+              ? get_next_multiple(loop.now(), kRotationInterval, *options.rotation_phase)
+              : loop.now() + Duration(loop.generate_random() % kRotationInterval.count())),
       tick_timer_(loop.schedule(kTickInterval,
                                 [this] {
                                   sampler_.update_destinations();
                                   run_tick();
                                 })),
-      lookup_counter_(get_counter("probe_lookups_total", "Lookup requests answered.")),
-      coverage_gauge_(get_gauge("probe_coverage_ratio",
-                                "Share of the retention window that has no coverage gap.")) {
+      lookup_counter_(get_counter("probe_lookups_total", "Lookup requests answered.")) {
   for (const Direction direction : kDirections) {
     const bool is_checked = direction == wire::DIRECTION_OUT || options.detector.includes_inbound;
     if (!options.detector.is_enabled || !is_checked) continue;
@@ -163,25 +155,30 @@ void ProbeService::store_own_prefixes(const wire::ProbeSetup& setup) {
 }
 
 void ProbeService::handle_setup(const wire::ProbeSetup& setup) {
-  const auto own_prefixes = decode_prefixes(setup.own_prefixes());
-  const auto protected_prefixes = decode_prefixes(setup.protected_prefixes());
-  if (!own_prefixes || !protected_prefixes) {
+  const auto decoded = setup_decoder_->decode_setup(setup);
+  if (!decoded) {
     spdlog::error("ignored a setup message with an invalid prefix");
     return;
   }
-  if (std::ranges::count(setup.ixp_links(), transport_.get_local_node().name) == 0) {
+  if (std::ranges::count(setup.ixp_links(), link_.value) == 0) {
     peer_monitor_.reset();
   } else if (!peer_monitor_) {
     peer_monitor_.emplace(loop_, recorders_, monitor_.get_ceilings());
   }
-  own_prefixes_ = *own_prefixes;
-  sampler_.set_own_prefixes(*own_prefixes);
+  const auto& [own_prefixes, protected_prefixes, protected_space] = **decoded;
+  own_prefixes_ = own_prefixes;
+  sampler_.set_own_prefixes(own_prefixes);
   store_own_prefixes(setup);
-  if (learns_profiles_) profiles_.set_own_prefixes(*own_prefixes);
-  monitor_.set_protected_prefixes(*protected_prefixes);
-  searcher_.set_protected_prefixes(*protected_prefixes);
-  store_.set_protected_space(
-      std::make_shared<ProtectedSpace>(setup.protected_space_id(), *protected_prefixes));
+  if (learns_profiles_) profiles_.set_own_prefixes(own_prefixes);
+  monitor_.set_protected_prefixes(protected_prefixes);
+  searcher_.set_protected_prefixes(protected_prefixes);
+  store_.set_protected_space(protected_space);
+}
+
+PacketSink& ProbeService::add_recorder(std::span<const Direction> directions) {
+  PacketSink& sink = recorders_.add_recorder(directions);
+  sampler_.update_destinations();
+  return sink;
 }
 
 Result<> ProbeService::handle_lookup(const NodeId& manager, wire::LookupRequest& request) {
@@ -198,11 +195,12 @@ Result<> ProbeService::handle_lookup(const NodeId& manager, wire::LookupRequest&
                                  1ms * request.timeout_ms(),
                                  {kDirections.begin(), kDirections.end()}},
                                 [this, manager, requester, filters = std::move(filters),
+                                 reports_idle_directions = request.reports_idle_directions(),
                                  request_id = request.request_id()](const SearchResult& search) {
                                   if (!filters.empty()) monitor_.watch_filters(filters, requester);
                                   Envelope message;
-                                  *message.mutable_lookup_response() =
-                                      build_lookup_response(search, filters);
+                                  *message.mutable_lookup_response() = build_lookup_response(
+                                      search, reports_idle_directions, filters);
                                   message.mutable_lookup_response()->set_request_id(request_id);
                                   transport_.send(manager, message);
                                   lookup_counter_.Increment();
@@ -210,20 +208,23 @@ Result<> ProbeService::handle_lookup(const NodeId& manager, wire::LookupRequest&
 }
 
 wire::LookupResponse ProbeService::build_lookup_response(
-    const SearchResult& search, std::span<const TrafficFilter> watched_filters) {
+    const SearchResult& search, bool reports_idle_directions,
+    std::span<const TrafficFilter> watched_filters) {
   const bool has_watch = !watched_filters.empty();
   wire::LookupResponse response;
   for (const DirectionSearchResult& result : search.directions) {
     wire::DirectionResult message = encode_direction_result(search, result, has_watch);
-    bool has_traffic = false;
+    bool is_reported =
+        reports_idle_directions || !message.matches().empty() || message.has_unknown();
     for (const TrafficFilter& filter : watched_filters) {
       wire::RateReport& rates =
           message.has_rates() ? *message.add_further_rates() : *message.mutable_rates();
       rates = monitor_.report_rates(filter, result.direction, search.reference.time);
-      has_traffic |= rates.peak_pps() > 0 || rates.offered_pps() > 0;
+      rates.set_lost_fraction(recorders_.get_lost_fraction(result.direction));
+      is_reported |= rates.peak_pps() > 0 || rates.offered_pps() > 0;
     }
     if (has_watch && result.has_identical_matches) start_fast_rotation(result.direction);
-    if (message.matches().empty() && !message.has_unknown() && !has_traffic) continue;
+    if (!is_reported) continue;
     if (has_watch && !search.samples.empty()) {
       message.set_window_expected_false_matches(searcher_.get_window_false_matches(
           search, result.direction, watched_filters[0].destination));
@@ -265,13 +266,23 @@ Result<> ProbeService::handle_summary_request(const NodeId& manager,
 Result<> ProbeService::handle_sample_request(const NodeId& manager,
                                              const wire::SampleRequest& request) {
   BIFROST_TRY(validate_direction(request.direction()));
-  return sample_responder_.handle_request(request, *transport_.get_peer_status(manager),
-                                          [this, manager](wire::SampleResponse response) {
-                                            Envelope message;
-                                            *message.mutable_sample_response() =
-                                                std::move(response);
-                                            transport_.send(manager, message);
-                                          });
+  return sample_responder_.handle_request(
+      request, *transport_.get_peer_status(manager),
+      [this, manager, direction = request.direction()](wire::SampleResponse response) {
+        add_capture_loss(direction, response);
+        Envelope message;
+        *message.mutable_sample_response() = std::move(response);
+        transport_.send(manager, message);
+      });
+}
+
+void ProbeService::add_capture_loss(Direction direction, wire::SampleResponse& response) {
+  if (!response.has_rates()) return;
+  const double lost_fraction = recorders_.get_lost_fraction(direction);
+  response.mutable_rates()->set_lost_fraction(lost_fraction);
+  const TimePoint end(Duration(response.reference().time_ns()));
+  if (end < loop_.now() - RecorderGroup::kLossWindow) return;
+  response.set_offered_count(std::llround(double(response.offered_count()) / (1 - lost_fraction)));
 }
 
 Result<> ProbeService::handle_evidence_request(const NodeId& manager,
@@ -292,7 +303,7 @@ Result<> ProbeService::handle_evidence_request(const NodeId& manager,
         response.set_request_id(request_id);
         if (!search.samples.empty()) {
           const DirectionSearchResult& result = search.directions.front();
-          response.set_match_count(count_evidence_matches(search.samples, result.buckets));
+          count_evidence_matches(search.samples, result.buckets, response);
           response.set_expected_false_matches(
               searcher_.get_window_false_matches(search, result.direction, filter.destination));
         }
@@ -387,8 +398,8 @@ Duration ProbeService::get_tick_interval() const {
 void ProbeService::send_flood_alerts(Direction direction) {
   for (const DetectedFlood& flood : detectors_[direction]->detect_floods(
            monitor_.get_rate_table(direction), own_prefixes_, holds_)) {
-    spdlog::warn("detected a flood of {:.0f} packets/s ({}): {}", flood.rate.pps, flood.reason,
-                 flood.filter);
+    spdlog::warn("detected a flood of {:.0f} packets/s ({}): {} on link {}", flood.rate.pps,
+                 flood.reason, flood.filter, link_);
     get_counter("probe_flood_alerts_total", "Alerts from the built-in detector.",
                 {{"reason", std::string(flood.reason)}})
         .Increment();
@@ -425,7 +436,7 @@ Envelope ProbeService::build_status() {
     coverage = std::min(coverage,
                         get_covered_fraction(store_.get_gaps(direction, start, now), start, now));
   }
-  coverage_gauge_.Set(coverage);
+  coverage_fraction_ = coverage;
 
   Envelope message;
   wire::ProbeStatus& status = *message.mutable_probe_status();

@@ -1,5 +1,6 @@
-// A probe's state machine: it rotates buckets and answers its managers' requests. It has no threads
-// and no I/O of its own, so a simulation can run it. Inputs feed it through get_recorders():
+// The state machine of one link of a probe: it rotates buckets and answers its managers' requests.
+// It has no threads and no I/O of its own, so a simulation can run it. Inputs feed it through
+// get_recorders():
 //
 //   PacketSink& sink = service.get_recorders().add_recorder(kDirections);
 //   service.get_recorders().add_drain_handler([&] { sink.mark_drained(loop.now()); });
@@ -11,6 +12,7 @@
 
 #include "common/log_throttle.h"
 #include "common/transport.h"
+#include "probe/decoded_setup.h"
 #include "probe/digest_searcher.h"
 #include "probe/flood_detector.h"
 #include "probe/peer_monitor.h"
@@ -28,6 +30,10 @@ struct ProbeOptions {
   DetectorOptions detector;
   std::shared_ptr<FileSystem> rate_file_system;                       // For ceilings and profiles.
   std::function<void(wire::ProbeStatus& status)> add_input_problems;  // Optional.
+  LinkId link;  // By default, the probe's name.
+  // The links of one probe share these. By default, the phase is random.
+  std::optional<TimePoint> rotation_phase;
+  std::shared_ptr<SetupDecoder> setup_decoder = std::make_shared<SetupDecoder>();
 };
 
 class ProbeService {
@@ -38,6 +44,11 @@ class ProbeService {
 
   RecorderGroup& get_recorders() { return recorders_; }
 
+  // Like RecorderGroup::add_recorder(), but also while the loop runs.
+  PacketSink& add_recorder(std::span<const Direction> directions);
+
+  // Of the retention window, as of the latest status.
+  double get_coverage_fraction() const { return coverage_fraction_; }
   // Fails while a direction has no connected input.
   Result<> check_inputs() const;
 
@@ -49,7 +60,9 @@ class ProbeService {
   Result<> handle_summary_request(const NodeId& manager, const wire::SummaryRequest& request);
   Result<> handle_sample_request(const NodeId& manager, const wire::SampleRequest& request);
   Result<> handle_evidence_request(const NodeId& manager, const wire::EvidenceRequest& request);
+  void add_capture_loss(Direction direction, wire::SampleResponse& response);
   wire::LookupResponse build_lookup_response(const SearchResult& search,
+                                             bool reports_idle_directions,
                                              std::span<const TrafficFilter> watched_filters);
   // Answers a request that failed with `is_busy`, because an empty response means "not seen".
   template <typename Response>
@@ -73,6 +86,8 @@ class ProbeService {
   EventLoop& loop_;
   Transport& transport_;
   DigestStore& store_;
+  const LinkId link_;
+  const std::shared_ptr<SetupDecoder> setup_decoder_;
   const Duration max_mirror_delay_;
   const Duration status_interval_;
   const std::function<void(wire::ProbeStatus& status)> add_input_problems_;
@@ -102,7 +117,7 @@ class ProbeService {
   Timer detector_timer_;
   TimePoint surge_end_ = TimePoint::min();
   prometheus::Counter& lookup_counter_;
-  prometheus::Gauge& coverage_gauge_;
+  double coverage_fraction_ = 0;
 };
 
 }  // namespace bifrost

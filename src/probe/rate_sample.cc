@@ -196,9 +196,17 @@ void RateSampler::add_packets(const PacketBatch& batch) {
   packet_count_ += batch.packet_count;
 }
 
+void RateSampler::scale_counts(double factor) {
+  for (RateEntry& entry : entries_) entry.packet_count *= float(factor);
+  lost_count_ += (factor - 1) * (double(packet_count_) + lost_count_);
+}
+
 RateSample RateSampler::take_sample() {
   const size_t entry_count = entries_.size();
-  RateSample sample(std::exchange(entries_, {}), weight_, double(packet_count_));
+  const double link_packet_count = double(packet_count_) + std::exchange(lost_count_, 0);
+  const double resolution =
+      weight_ * std::max(1.0, link_packet_count / std::max<double>(packet_count_, 1));
+  RateSample sample(std::exchange(entries_, {}), resolution, link_packet_count);
   entries_.reserve(entry_count + entry_count / 4);
   weight_ = std::max(1.0, double(std::exchange(packet_count_, 0)) / kTargetSampledCount);
   skip_count_ = random_.generate_skip_count(1 / weight_);
@@ -209,7 +217,7 @@ void RateSampler::halve_sample() {
   weight_ *= 2;
   for (size_t index = 0; index < entries_.size() / 2; ++index) {
     entries_[index] = entries_[2 * index + (random_.generate_fraction() < 0.5 ? 0 : 1)];
-    entries_[index].packet_count = float(weight_);
+    entries_[index].packet_count *= 2;
   }
   entries_.resize(entries_.size() / 2);
 }

@@ -109,6 +109,9 @@ class RateSampler {
   explicit RateSampler(uint64_t seed) : random_(seed) {}
 
   void add_packets(const PacketBatch& batch);
+  // Lets each packet so far stand for `factor` packets.
+  void scale_counts(double factor);
+
   // Returns the sample of the packets since the last call, not compacted.
   RateSample take_sample();
 
@@ -120,6 +123,7 @@ class RateSampler {
   double weight_ = 1;  // The inverse of the sampling probability.
   size_t skip_count_ = 0;
   uint64_t packet_count_ = 0;
+  double lost_count_ = 0;  // What scale_counts() has added.
 };
 
 }  // namespace bifrost

@@ -7,16 +7,22 @@
 #include <vector>
 
 #include "common/callback_guard.h"
+#include "common/identifiers.h"
 #include "probe/packet_recorder.h"
 
 namespace bifrost {
 
 class RecorderGroup {
  public:
-  RecorderGroup(EventLoop& loop, DigestStore& store) : loop_(loop), store_(store) {}
+  static constexpr Duration kLossWindow = 2s;
+
+  RecorderGroup(EventLoop& loop, DigestStore& store, LinkId link)
+      : loop_(loop), store_(store), link_(std::move(link)) {}
 
   // Creates the sink of one input. Call before the loop runs.
   PacketSink& add_recorder(std::span<const Direction> directions);
+  // Its input must not use `sink` again. The time that it has not drained is a gap.
+  void remove_recorder(const PacketSink& sink);
 
   // `drain` runs whenever an answer or a rotation needs current input. An input that runs on the
   // loop's thread reads its backlog in it.
@@ -37,6 +43,9 @@ class RecorderGroup {
   // The store has every packet that arrived before this time, or a gap for it.
   TimePoint get_drained_through(Direction direction) const { return drained_through_[direction]; }
 
+  // The part of the packets of about the last kLossWindow that the rates include as lost. Below 1.
+  double get_lost_fraction(Direction direction) const;
+
   // Notes that a manager may cache the coverage up to `end`.
   void mark_summarized(TimePoint end) { summarized_through_ = std::max(summarized_through_, end); }
   // Changes when an input reports a gap in such a time, and with every process.
@@ -49,10 +58,19 @@ class RecorderGroup {
   }
 
  private:
+  struct RecentLoss {
+    double packet_count = 0;
+    double lost_count = 0;
+  };
+
   void add_gap(Direction direction, const CoverageGap& gap);
 
   EventLoop& loop_;
   DigestStore& store_;
+  const LinkId link_;
+  bool records_peers_ = false;
+  std::array<RecentLoss, 2> losses_;
+  TimePoint loss_update_time_ = loop_.now();
   std::vector<std::unique_ptr<PacketRecorder>> recorders_;
   std::vector<std::function<void()>> drain_handlers_;
   std::array<TimePoint, 2> drained_through_{loop_.now(), loop_.now()};

@@ -158,8 +158,8 @@ Result<wire::SampleBatch> select_evidence_samples(const wire::SampleBatch& sampl
                              view.get_window_after());
 }
 
-size_t count_evidence_matches(const SampleBatchView& samples,
-                              std::span<const BucketResult> buckets) {
+void count_evidence_matches(const SampleBatchView& samples, std::span<const BucketResult> buckets,
+                            wire::EvidenceResponse& response) {
   struct Tally {
     size_t sample_count = 0;
     size_t bucket_count = 0;
@@ -180,7 +180,12 @@ size_t count_evidence_matches(const SampleBatchView& samples,
   for (const auto& [input, tally] : tallies) {
     match_count += std::min(tally.sample_count, tally.bucket_count);
   }
-  return match_count;
+  response.set_match_count(match_count);
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; index < samples.size(); ++index) {
+    if (is_counted[index]) indexes.push_back(index);
+  }
+  *response.mutable_counted_samples() = encode_index_set(indexes);
 }
 
 }  // namespace bifrost

@@ -27,7 +27,8 @@ Result<wire::SampleBatch> select_evidence_samples(const wire::SampleBatch& sampl
 
 // Returns k of the evidence test: the sum over distinct inputs of min(times sampled, buckets
 // matched). A recovered bucket does not count, because its earlier trials are unknown.
-size_t count_evidence_matches(const SampleBatchView& samples,
-                              std::span<const BucketResult> buckets);
+// Sets `match_count` and `counted_samples`.
+void count_evidence_matches(const SampleBatchView& samples, std::span<const BucketResult> buckets,
+                            wire::EvidenceResponse& response);
 
 }  // namespace bifrost

@@ -27,6 +27,15 @@ CountedSlice estimate_slice(const RateSlice& slice, const TrafficFilter& filter)
           slice.sample.get_resolution()};
 }
 
+// The sum over all links of the probe.
+prometheus::Gauge& get_watch_gauge() {
+  return get_gauge("probe_watches", "Filters that are counted exactly.");
+}
+
+double count_filters(const std::shared_ptr<const FilterSet>& set) {
+  return set ? double(set->filters.size()) : 0;
+}
+
 }  // namespace
 
 TrafficMonitor::TrafficMonitor(EventLoop& loop, const DigestStore& store, RecorderGroup& recorders,
@@ -38,6 +47,10 @@ TrafficMonitor::TrafficMonitor(EventLoop& loop, const DigestStore& store, Record
       ceilings_(loop, rate_file_system),
       slice_start_(loop.now()) {}
 
+TrafficMonitor::~TrafficMonitor() {
+  get_watch_gauge().Decrement(count_filters(counted_filters_));
+}
+
 TrafficMonitor::LinkTraffic TrafficMonitor::make_link_traffic(Direction direction) {
   return {
       RateTable(loop_.generate_random()),
@@ -47,8 +60,8 @@ TrafficMonitor::LinkTraffic TrafficMonitor::make_link_traffic(Direction directio
                   {{"direction", to_string(direction)}})};
 }
 
-void TrafficMonitor::set_protected_prefixes(std::span<const Prefix> prefixes) {
-  protected_prefixes_ = make_prefix_set(to_address_ranges(prefixes));
+void TrafficMonitor::set_protected_prefixes(std::shared_ptr<const PrefixIndex> prefixes) {
+  protected_prefixes_ = std::move(prefixes);
   ceilings_.set_protected_prefixes(protected_prefixes_);
 }
 
@@ -153,7 +166,7 @@ void TrafficMonitor::collect_counts(bool have_watches_changed) {
     }
     ceilings_.set_watched_filters(filters, frozen_filters);
     counted_filters_ = filters.empty() ? nullptr : std::make_shared<FilterSet>(std::move(filters));
-    get_gauge("probe_watches", "Filters that are counted exactly.").Set(double(watches_.size()));
+    get_watch_gauge().Increment(double(watches_.size()) - count_filters(previous));
   }
   for (const Direction direction : kDirections) {
     std::vector<std::vector<TrafficCount>> recorder_counts;

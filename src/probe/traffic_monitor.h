@@ -28,9 +28,10 @@ class TrafficMonitor {
 
   TrafficMonitor(EventLoop& loop, const DigestStore& store, RecorderGroup& recorders,
                  const std::shared_ptr<FileSystem>& rate_file_system);
+  ~TrafficMonitor();
 
   // Until the first call, the rate tables hold all destinations.
-  void set_protected_prefixes(std::span<const Prefix> prefixes);
+  void set_protected_prefixes(std::shared_ptr<const PrefixIndex> prefixes);
 
   // Ends the current time slice. Call four times a second unless is_quiet(), after
   // synchronize_inputs().

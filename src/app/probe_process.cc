@@ -1,0 +1,190 @@
+#include "app/probe_process.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "app/capture_threads.h"
+#include "common/recent_warnings.h"
+
+namespace bifrost {
+
+ProbeProcess::ProbeProcess(AsioLoop& loop, Transport& transport, const ProbeConfig& config)
+    : loop_(loop),
+      node_(config.node),
+      store_options_(config.store),
+      service_options_(config.service),
+      multiplexer_(transport) {
+  // The links rotate together, and so share a wakeup and a sync. Probes that share a disk do not.
+  service_options_.rotation_phase =
+      loop.now() - Duration(loop.generate_random() % Duration(1s).count());
+}
+
+Result<std::unique_ptr<ProbeProcess>> ProbeProcess::start(AsioLoop& loop, Transport& transport,
+                                                          const ProbeConfig& config) {
+  std::unique_ptr<ProbeProcess> process(new ProbeProcess(loop, transport, config));
+  BIFROST_ASSIGN(const std::string boot_id, read_boot_id());
+  BIFROST_ASSIGN(auto file_system, open_file_system(config.node.data_directory / "segments"));
+  BIFROST_ASSIGN(process->segments_, SegmentStore::open(loop, std::move(file_system), boot_id));
+  BIFROST_TRY(process->reload_links(config));
+  process->update_coverage_gauge();
+  return process;
+}
+
+Result<> ProbeProcess::reload_links(const ProbeConfig& config) {
+  BIFROST_TRY(check_reloadable(config));
+  const TimePoint start_time = loop_.now();
+  for (const ProbeLinkConfig& link : config.links) {
+    if (!links_.contains(link.id)) BIFROST_TRY(add_link(link));
+  }
+
+  // The threads pause only for this block, and their rings and sockets hold the packets meanwhile.
+  stop_threads();
+  std::vector<std::unique_ptr<CaptureInput>> removed_readers = replace_inputs(config);
+  remove_unlisted_links(config);
+  start_threads();
+
+  removed_readers.clear();  // A new input may listen on the same address.
+  Result<> result;
+  for (const auto& input : inputs_) {
+    if (input->has_readers()) continue;
+    if (Result<> opened = input->open_readers(node_.data_directory); !opened) result = opened;
+  }
+  stop_threads();
+  start_threads();
+  for (auto& [id, link] : links_) {
+    if (std::exchange(link.is_started, true)) continue;
+    // The store's own gap ends when it is open, and its recorders are created later.
+    for (const Direction direction : kDirections) {
+      link.store->add_gap(direction, {wire::GAP_REASON_NOT_RECORDING, start_time, loop_.now()});
+    }
+    multiplexer_.start_link(id);
+  }
+  return result;
+}
+
+Result<> ProbeProcess::check_reloadable(const ProbeConfig& config) const {
+  if (config.service.max_mirror_delay > service_options_.max_mirror_delay) {
+    return make_input_error("raising max_mirror_delay_ms above {} needs a restart",
+                            to_milliseconds(service_options_.max_mirror_delay));
+  }
+  for (const ProbeLinkConfig& link : config.links) {
+    const auto hosted = links_.find(link.id);
+    if (hosted != links_.end() && hosted->second.config.sizing != link.sizing) {
+      return make_input_error(
+          "changing link_rate_pps or memory_limit_bytes of link {} needs a restart", link.id);
+    }
+  }
+  return {};
+}
+
+Result<std::shared_ptr<FileSystem>> ProbeProcess::open_rate_file_system(const LinkId& link) {
+  if (link.value == node_.id.name) return open_file_system(node_.data_directory / "rates");
+  if (!snapshots_) {
+    BIFROST_ASSIGN(snapshots_, SnapshotDatabase::open(node_.data_directory / "rates.sqlite"));
+  }
+  return snapshots_->open_file_system(link);
+}
+
+Result<> ProbeProcess::add_link(const ProbeLinkConfig& config) {
+  ProbeOptions options = service_options_;
+  options.link = config.id;
+  BIFROST_ASSIGN(options.rate_file_system, open_rate_file_system(config.id));
+  HostedLink& link = links_[config.id] = {config};
+  options.add_input_problems = [this, &link](wire::ProbeStatus& status) {
+    for (ProbeInput* input : link.inputs) input->add_problems(status);
+    // These concern the whole process, so one link is enough to show them.
+    if (&link != &links_.begin()->second) return;
+    for (std::string& warning : list_recent_warnings())
+      status.add_input_warnings(std::move(warning));
+  };
+  link.store =
+      DigestStore::open(loop_, segments_, config.id.value == node_.id.name ? "" : config.id.value,
+                        config.get_store_options(store_options_));
+  link.service =
+      std::make_unique<ProbeService>(loop_, multiplexer_.add_link(config.id), *link.store, options);
+  link.service->get_recorders().add_drain_handler([&link] {
+    for (ProbeInput* input : link.inputs) input->drain();
+  });
+  return {};
+}
+
+std::vector<std::unique_ptr<CaptureInput>> ProbeProcess::replace_inputs(const ProbeConfig& config) {
+  std::vector<std::unique_ptr<ProbeInput>> previous_inputs = std::exchange(inputs_, {});
+  for (HostedLink& link : links_ | std::views::values) link.inputs.clear();
+  std::vector<std::map<LinkId, ProbeInput::CarriedLink>> carried_links(config.inputs.size());
+  for (const InputConfig& input : config.inputs) {
+    const auto kept = std::ranges::find_if(previous_inputs, [&](const auto& previous) {
+      return previous && previous->get_config() == input;
+    });
+    inputs_.push_back(kept != previous_inputs.end() ? std::move(*kept)
+                                                    : std::make_unique<ProbeInput>(loop_, input));
+  }
+  for (const ProbeLinkConfig& link : config.links) {
+    HostedLink& hosted = links_.at(link.id);
+    for (const size_t index : link.input_indexes) {
+      carried_links[index][link.id] = {hosted.service.get(), link.identifiers};
+      hosted.inputs.push_back(inputs_[index].get());
+    }
+  }
+  std::vector<std::unique_ptr<CaptureInput>> removed_readers;
+  for (const auto& input : previous_inputs) {
+    if (!input) continue;
+    std::ranges::move(input->take_readers(), std::back_inserter(removed_readers));
+    input->set_links({});
+  }
+  for (size_t index = 0; index < inputs_.size(); ++index)
+    inputs_[index]->set_links(carried_links[index]);
+  return removed_readers;
+}
+
+void ProbeProcess::remove_unlisted_links(const ProbeConfig& config) {
+  for (auto link = links_.begin(); link != links_.end();) {
+    const LinkId id = link->first;
+    if (std::ranges::count(config.links, id, &ProbeLinkConfig::id) > 0) {
+      ++link;
+      continue;
+    }
+    link = links_.erase(link);
+    multiplexer_.remove_link(id);
+    spdlog::info("removed link {}", id);
+  }
+}
+
+void ProbeProcess::start_threads() {
+  std::vector<CaptureInput*> readers;
+  for (const auto& input : inputs_) {
+    std::ranges::copy(input->list_threaded_readers(), std::back_inserter(readers));
+  }
+  threads_ = start_capture_threads(readers);
+}
+
+void ProbeProcess::stop_threads() {
+  for (std::jthread& thread : threads_) thread.request_stop();
+  threads_.clear();
+}
+
+Result<> ProbeProcess::check_inputs() const {
+  for (const auto& [id, link] : links_) {
+    if (const Result<> result = link.service->check_inputs(); !result) {
+      return make_error(result.error().code, "link {}: {}", id, result.error().message);
+    }
+  }
+  return {};
+}
+
+void ProbeProcess::update_coverage_gauge() {
+  double fraction = 1;
+  for (const HostedLink& link : links_ | std::views::values) {
+    fraction = std::min(fraction, link.service->get_coverage_fraction());
+  }
+  get_gauge("probe_coverage_ratio",
+            "Share of the retention window that has no coverage gap, on the link with the lowest.")
+      .Set(fraction);
+  const TimePoint now = loop_.now();
+  gauge_timer_ = loop_.schedule(get_next_multiple(now, 1s, *service_options_.rotation_phase) - now,
+                                [this] { update_coverage_gauge(); });
+}
+
+}  // namespace bifrost

@@ -1,0 +1,38 @@
+// Gives the ProbeService of each link a Transport of its own over the probe's one connection to
+// each manager. Envelope.link selects the link.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "common/transport.h"
+
+namespace bifrost {
+
+class LinkMultiplexer {
+ public:
+  explicit LinkMultiplexer(Transport& transport);
+  ~LinkMultiplexer();
+
+  // The result is valid until remove_link(). Set its handlers, and then call start_link().
+  Transport& add_link(const LinkId& link);
+  // Passes the connected managers and the latest setup to the link.
+  void start_link(const LinkId& link);
+  void remove_link(const LinkId& link);
+
+ private:
+  class LinkTransport;
+
+  void route_request(const NodeId& manager, wire::Envelope& message);
+  void broadcast_message(const NodeId& manager, wire::Envelope& message);
+  void report_unknown_link(const NodeId& manager, const LinkId& link);
+
+  Transport& transport_;
+  std::map<LinkId, std::unique_ptr<LinkTransport>> links_;
+  std::set<NodeId> peers_;
+  std::optional<std::pair<NodeId, wire::Envelope>> setup_;  // The latest one, and its sender.
+};
+
+}  // namespace bifrost
