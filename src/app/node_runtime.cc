@@ -140,7 +140,8 @@ void NodeRuntime::add_settings_reloader(std::string settings, std::function<Resu
       return spdlog::info("reloaded {}", settings);
     }
     failures.Increment();
-    set_warning("reload", fmt::format("keeping the previous {}: {}", settings, result.error().message));
+    set_warning("reload",
+                fmt::format("keeping the previous {}: {}", settings, result.error().message));
   });
 }
 
