@@ -6,6 +6,7 @@
 #include "app/peer_config.h"
 #include "app/policy_config.h"
 #include "app/prefix_config.h"
+#include "common/enum_names.h"
 #include "common/text.h"
 
 namespace bifrost {
@@ -91,6 +92,8 @@ Result<ManagerConfig> parse_manager_config(const TomlTable& root) {
                        .api = read_api_config(root),
                        .policy = read_policy(root.get_table("policy")),
                        .prefixes = read_prefixes(root)};
+  config.verdict_policy =
+      root.get_optional("verdict_policy", parse_verdict_policy).value_or(config.verdict_policy);
   const Asn local_asn = config.node.id.asn;
   read_own_nodes(root, "replicas", Role::kManager, config);
   const auto enforcer_names = read_own_nodes(root, "enforcers", Role::kEnforcer, config);

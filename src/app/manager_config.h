@@ -21,6 +21,8 @@ struct ManagerConfig {
   ApiConfig api;
   Policy policy;
   std::vector<PrefixSettings> prefixes;
+  // For the destinations without one in `prefixes`. See journal/verdict-gate.md.
+  wire::VerdictPolicy verdict_policy = wire::VERDICT_POLICY_GATED;
   std::optional<SflowConfig> sflow;
   std::optional<WebhookConfig> webhook;
   std::vector<Link> links;
