@@ -140,3 +140,12 @@ export function matchesFilter(context, ...fields) {
 export function describeEmptyList(context, text) {
   return context.controls.filter.trim() ? 'Nothing matches the filter.' : text;
 }
+
+/**
+ * @param {PageContext} context
+ * @param {Partial<PageContext['controls']>} change
+ */
+export function changeControls(context, change) {
+  Object.assign(context.controls, change);
+  context.refresh();
+}

@@ -1,5 +1,7 @@
 // Converts API values to display text.
 
+const MAX_LISTED_PEER_COUNT = 3;
+
 /** @param {number | null} pps */
 export function formatRate(pps) {
   if (pps === null) return '–';
@@ -41,6 +43,24 @@ export function formatDeliveredRate(incident) {
 /** @param {number} fraction */
 export function formatPercentage(fraction) {
   return `${(100 * Math.min(fraction, 1)).toFixed(1)}%`;
+}
+
+/** @param {LinkPeer} peer */
+function formatPeer({asn, mac, description, share = 1}) {
+  const name = [asn && `AS${asn}`, mac, description].filter(Boolean).join(' ');
+  return share < 1 ? `${name} (${share > 0 ? formatPercentage(share) : 'earlier'})` : name;
+}
+
+/**
+ * Returns "b-edge", "AS65010 at ix" or "ix (whole port)".
+ * @param {LinkEvidence} subject
+ */
+export function formatLink({link, direction, peers = [], covers_whole_port: coversWholePort}) {
+  if (coversWholePort) return `${link} (whole port)`;
+  if (peers.length === 0 || direction !== 'in') return link;
+  const names = peers.slice(0, MAX_LISTED_PEER_COUNT).map(formatPeer);
+  if (peers.length > names.length) names.push(`${peers.length - names.length} more`);
+  return `${names.join(', ')} at ${link}`;
 }
 
 /**

@@ -8,7 +8,7 @@ import {openDialog} from './dialog.js';
 import {h} from './dom.js';
 import {
   formatBitRate, formatCapacity, formatConstant, formatCount, formatDeliveredRate,
-  formatOfferedRate, formatPercentage, formatRate, formatTime, MemberDirectory,
+  formatLink, formatOfferedRate, formatPercentage, formatRate, formatTime, MemberDirectory,
 } from './format.js';
 import {renderEntriesCard, renderLimitsCard, renderProposalsCard} from './incident_tables.js';
 import {isInForce} from './lease_controls.js';
@@ -234,7 +234,7 @@ export async function loadIncidentPage(context, id) {
   const members = new MemberDirectory(incident.members);
   const sources = listSources(incident);
   const selected = sources.filter((source) => matchesFilter(context,
-    members.getLabel(source.entry.asn), source.entry.link, describeSourceState(source).text,
+    members.getLabel(source.entry.asn), formatLink(source.entry), describeSourceState(source).text,
     source.entry.verdict, isLimited(source) ? 'limited' : 'not limited'));
   const drawn = selected.filter((source) => source.kind !== 'minor' || isLimited(source));
   return [
@@ -245,7 +245,7 @@ export async function loadIncidentPage(context, id) {
     h('div.columns', {},
       renderPathCard(context, incident, drawn, members),
       h('div.stack', {},
-        renderRateCard(incident.rate_history), renderUnknownCard(incident, members))),
+        renderRateCard(context, incident.rate_history), renderUnknownCard(incident, members))),
     renderProposalsCard(context, incident, members),
     renderEntriesCard(context, incident, selected, members),
     renderLimitsCard(context, incident, selected.flatMap((source) => source.limits), members),

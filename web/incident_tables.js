@@ -7,7 +7,7 @@ import {
 import {openDialog} from './dialog.js';
 import {h} from './dom.js';
 import {
-  formatEvidence, formatOfferedRate, formatOverride, formatPercentage, formatRate,
+  formatEvidence, formatLink, formatOfferedRate, formatOverride, formatPercentage, formatRate,
 } from './format.js';
 import {
   renderCountdown, renderDropCount, renderLeaseActions, renderLeaseEvidence, renderLeaseRate,
@@ -76,7 +76,7 @@ export function renderEntriesCard(context, incident, sources, members) {
   const isOpen = incident.state === 'open';
   return renderCard('Entries', renderTable(sources, ({entry}) => getLinkKey(entry), {
     'Member': ({entry}) => renderMember(members, entry.asn),
-    'Link': ({kind, entry}) => [entry.link, renderNote(`${entry.direction}, ${kind}`)],
+    'Link': ({kind, entry}) => [formatLink(entry), renderNote(`${entry.direction}, ${kind}`)],
     'Share': ({entry}) => renderFraction(entry.share),
     [isOpen ? 'Offered' : 'Offered at close']: ({entry}) => [
       formatOfferedRate(entry),
@@ -147,8 +147,10 @@ function renderLoss({legitimate_loss_fraction: loss, harmful}) {
  */
 export function renderLimitsCard(context, incident, limits, members) {
   return renderCard('Limits', renderTable(limits, (limit) => `${limit.asn} ${limit.id}`, {
-    'Member': (limit) =>
-      [h('b', {}, members.getLabel(limit.asn)), renderNote(`${limit.link} ${limit.direction}`)],
+    'Member': (limit) => [
+      h('b', {}, members.getLabel(limit.asn)),
+      renderNote(`${formatLink(limit)} ${limit.direction}`),
+    ],
     'Match': (limit) => [
       limit.match,
       limit.matched_pps !== null && incident.state === 'open' &&

@@ -6,7 +6,7 @@ import {
 } from './components.js';
 import {openDialog} from './dialog.js';
 import {h} from './dom.js';
-import {formatConstant, MemberDirectory} from './format.js';
+import {formatConstant, formatLink, MemberDirectory} from './format.js';
 import {
   renderCountdown, renderDropCount, renderLeaseActions, renderLeaseEvidence, renderLeaseRate,
   renderLeaseState, submitRevocation,
@@ -18,12 +18,13 @@ import {
  * @param {MemberDirectory} members
  */
 function renderLeases(context, leases, members) {
-  const selected = leases.filter((lease) => matchesFilter(context, lease.link, lease.match || '',
-    members.getLabel(lease.requester_asn), lease.incident_id, formatConstant(lease.state)));
+  const selected = leases.filter((lease) => matchesFilter(context, formatLink(lease),
+    lease.match || '', members.getLabel(lease.requester_asn), lease.incident_id,
+    formatConstant(lease.state)));
   return renderTable(selected, (lease) => lease.id, {
     'Requested by': (lease) => renderMember(members, lease.requester_asn),
     'Match': (lease) => [
-      lease.match, renderNote(`${lease.link} ${lease.direction}`),
+      lease.match, renderNote(`${formatLink(lease)} ${lease.direction}`),
       renderNote(`incident ${lease.incident_id}`),
     ],
     'State': renderLeaseState,

@@ -10,7 +10,7 @@ import {loadIncidentsPage} from './incidents_page.js';
 import {loadLeasesPage} from './leases_page.js';
 
 const POLL_INTERVAL_MS = 1000;
-const DEFAULT_CONTROLS = {filter: '', showsAll: false, selectedLink: ''};
+const DEFAULT_CONTROLS = {filter: '', showsAll: false, showsBitRate: false, selectedLink: ''};
 
 const root = /** @type {HTMLElement} */ (document.getElementById('page'));
 let controls = {...DEFAULT_CONTROLS};

@@ -1,9 +1,12 @@
 // Draws the flood from its entries, on the left, to the victim. Line width shows the rate. By
 // default only the largest entries are drawn, so the size of the alliance does not matter.
-import {describeEmptyList, renderCard, renderFilter, renderNote} from './components.js';
+import {
+  changeControls, describeEmptyList, renderCard, renderFilter, renderNote,
+} from './components.js';
 import {h} from './dom.js';
 import {
-  formatConstant, formatCount, formatOfferedRate, formatPercentage, formatRate, truncateText,
+  formatConstant, formatCount, formatLink, formatOfferedRate, formatPercentage, formatRate,
+  truncateText,
 } from './format.js';
 import {layOutPath} from './path_layout.js';
 import {describeSourceState, getLinkKey, isLimited, sumShares} from './sources.js';
@@ -51,15 +54,6 @@ function renderLine(curve, style, share, tooltip) {
 
 /**
  * @param {PageContext} context
- * @param {Partial<PageContext['controls']>} change
- */
-function changeControls(context, change) {
-  Object.assign(context.controls, change);
-  context.refresh();
-}
-
-/**
- * @param {PageContext} context
  * @param {Source} source
  * @param {number} row
  * @param {MemberDirectory} members
@@ -69,7 +63,7 @@ function renderSource(context, source, row, members) {
   const {severity, text} = describeSourceState(source);
   const title = entry.boundary_asn ?
     `Behind ${members.getLabel(entry.boundary_asn)}` : members.getLabel(entry.asn);
-  const link = entry.direction === 'in' ? entry.link : `unknown link, out on ${entry.link}`;
+  const link = entry.direction === 'in' ? formatLink(entry) : `unknown link, out on ${entry.link}`;
   const right = {x: SOURCE_WIDTH - 10, 'text-anchor': 'end'};
   const onclick = () => changeControls(context, {selectedLink: getLinkKey(entry)});
   return h(`g.source.${severity}`, {transform: `translate(0 ${getRowCenter(row)})`, onclick},

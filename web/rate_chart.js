@@ -1,11 +1,11 @@
 // Plots the rate offered at the entries against the rate delivered to the victim.
-import {renderCard} from './components.js';
+import {changeControls, renderCard} from './components.js';
 import {h} from './dom.js';
-import {formatRate, formatTimeOfDay} from './format.js';
+import {formatBitRate, formatRate, formatTimeOfDay} from './format.js';
 
 const WIDTH = 420;
 const HEIGHT = 210;
-const PLOT = {left: 76, right: WIDTH - 2, top: 10, bottom: HEIGHT - 24};
+const PLOT = {left: 92, right: WIDTH - 2, top: 10, bottom: HEIGHT - 24};
 
 /** @param {number} value */
 function roundUpAxis(value) {
@@ -14,37 +14,53 @@ function roundUpAxis(value) {
 }
 
 /** @typedef {'offered' | 'delivered'} Series */
+/** @typedef {'pps' | 'bps'} Unit */
+
+/**
+ * @param {RatePoint} point
+ * @param {Series} series
+ * @param {Unit} unit
+ */
+function getRate(point, series, unit) {
+  return point[`${series}_unknown`] ? null : point[`${series}_${unit}`];
+}
 
 /**
  * @param {RatePoint[]} points
  * @param {Series} series
+ * @param {Unit} unit
  */
-function splitAtUnknownRates(points, series) {
+function splitAtUnknownRates(points, series, unit) {
   /** @type {RatePoint[][]} */
   const segments = [[]];
   for (const point of points) {
-    if (point[`${series}_unknown`]) segments.push([]);
+    if (getRate(point, series, unit) === null) segments.push([]);
     else segments[segments.length - 1].push(point);
   }
   return segments.filter((segment) => segment.length > 0);
 }
 
-/** @param {RatePoint[]} points At least two, oldest first. */
-function renderChart(points) {
+/**
+ * @param {RatePoint[]} points At least two, oldest first.
+ * @param {Unit} unit
+ */
+function renderChart(points, unit) {
   const start = points[0].unix_s;
   const duration = Math.max(points[points.length - 1].unix_s - start, 0.001);
-  const maxRate = roundUpAxis(points.reduce(
-    (max, point) => Math.max(max, point.offered_pps, point.delivered_pps), 10));
+  const maxRate = roundUpAxis(points.reduce((max, point) =>
+    Math.max(max, point[`offered_${unit}`] || 0, point[`delivered_${unit}`] || 0), 10));
   /** @type {(fraction: number) => number} */
   const getX = (fraction) => PLOT.left + fraction * (PLOT.right - PLOT.left);
   /** @type {(fraction: number) => number} */
   const getY = (fraction) => PLOT.bottom - fraction * (PLOT.bottom - PLOT.top);
   /** @type {(series: Series) => Content} */
   const renderSeries = (series) => h(`g.${series}`, {},
-    splitAtUnknownRates(points, series).map((segment) => {
+    splitAtUnknownRates(points, series, unit).map((segment) => {
       const positions = segment.map((point) => getX((point.unix_s - start) / duration).toFixed(1));
-      const line = segment.map((point, index) =>
-        `${positions[index]},${getY(point[`${series}_pps`] / maxRate).toFixed(1)}`).join(' ');
+      const line = segment.map((point, index) => {
+        const y = getY(Number(getRate(point, series, unit)) / maxRate);
+        return `${positions[index]},${y.toFixed(1)}`;
+      }).join(' ');
       const [left, right] = [positions[0], positions[positions.length - 1]];
       return [
         h('polygon', {points: `${left},${PLOT.bottom} ${line} ${right},${PLOT.bottom}`}),
@@ -57,7 +73,7 @@ function renderChart(points) {
     return [
       h('line', {x1: PLOT.left, x2: PLOT.right, y1: y, y2: y}),
       h('text.muted', {x: PLOT.left - 8, y: y + 4, 'text-anchor': 'end'},
-        formatRate(fraction * maxRate)),
+        (unit === 'bps' ? formatBitRate : formatRate)(fraction * maxRate)),
       h('text.muted', {x: getX(fraction), y: HEIGHT - 6, 'text-anchor': anchor},
         formatTimeOfDay(start + fraction * duration)),
     ];
@@ -66,11 +82,19 @@ function renderChart(points) {
     renderSeries('offered'), renderSeries('delivered')));
 }
 
-/** @param {RatePoint[]} points */
-export function renderRateCard(points) {
-  const hasGap = points.some((point) => point.offered_unknown || point.delivered_unknown);
-  return renderCard('Rate',
-    points.length < 2 ? h('p.empty', {}, 'No measurements.') : renderChart(points),
+/**
+ * @param {PageContext} context
+ * @param {RatePoint[]} points
+ */
+export function renderRateCard(context, points) {
+  const unit = context.controls.showsBitRate ? 'bps' : 'pps';
+  const hasGap = points.some((point) =>
+    getRate(point, 'offered', unit) === null || getRate(point, 'delivered', unit) === null);
+  const onclick = () => changeControls(context, {showsBitRate: unit === 'pps'});
+  return renderCard('Rate', [
+    points.length < 2 ? h('p.empty', {}, 'No measurements.') : renderChart(points, unit),
     h('div.legend', {}, h('span.offered', {}, 'offered'), h('span.delivered', {}, 'delivered'),
-      hasGap ? h('small.muted', {}, 'gap: unknown rate') : null));
+      hasGap ? h('small.muted', {}, 'gap: unknown rate') : null),
+  ], h('button.secondary', {type: 'button', 'data-key': 'Unit', onclick},
+    unit === 'pps' ? 'Show bit/s' : 'Show pps'));
 }

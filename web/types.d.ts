@@ -12,8 +12,17 @@ interface DestinationSettings {
   never_limit_sources: string[];
 }
 
+interface LinkPeer {
+  asn?: number;
+  mac?: string;
+  description?: string;
+  share?: number;
+}
+
 interface LinkEvidence {
   link: string;
+  peers?: LinkPeer[];
+  covers_whole_port?: boolean;
   direction: 'in' | 'out';
   match_count: number;
   false_match_bound: number;
@@ -103,6 +112,8 @@ interface RatePoint {
   unix_s: number;
   offered_pps: number;
   delivered_pps: number;
+  offered_bps: number | null;
+  delivered_bps: number | null;
   offered_unknown: boolean;
   delivered_unknown: boolean;
 }
@@ -240,6 +251,6 @@ interface PageContext {
   leases: Lease[];
   hasAllLeases: boolean;
   // Reset on navigation.
-  controls: {filter: string; showsAll: boolean; selectedLink: string};
+  controls: {filter: string; showsAll: boolean; showsBitRate: boolean; selectedLink: string};
   refresh: () => Promise<void>;
 }

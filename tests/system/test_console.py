@@ -354,9 +354,45 @@ def test_bit_rates_accompany_packet_rates(start_lab, console):
     # 2,000 packets of 1,250 bytes a second, of which the limit passes under 5%.
     pattern = re.compile(r"kbit/s of (19|20)\.\d Mbit/s")
     wait_until(lambda: pattern.search("".join(console.read_texts(".tile"))), description="bits")
+    console.click_label("Show bit/s")
+    console.wait_for_text(".chart text", "Mbit/s")
+    assert re.fullmatch(r"[23]0\.0 Mbit/s", console.read_texts(".chart text")[4])
+    assert console.read_texts(".chart .offered polyline")
+    console.click_label("Show pps")
+    console.wait_for_text(".chart text", "kpps")
     console.click_label("Health")
     console.wait_for_text("[aria-label='Prefix settings']", "10.0 Mbit/s")
     console.wait_for_text("[data-label=Out]", "kbit/s")
+
+
+def test_peers_are_named_and_changes_without_a_quorum_are_unconfirmed(start_lab, console):
+    paths = [{"links": ["b-edge", "a-b", "a-victim"], "peer_asn": 0x10001}]
+    alerts = [make_alert(tolerated_pps=750)]
+    scenario = make_chain(flows=[make_flood(pps=2000, paths=paths)], alerts=alerts)
+    next(link for link in scenario["links"] if link["id"] == "b-edge")["kind"] = "ixp"
+    lab = start_lab(scenario)
+    victim = lab.get_manager(VICTIM_ASN)
+    console.sign_in(victim)
+    console.wait_for_text("td", "tcp_syn to")
+    console.click_label("tcp_syn to")
+    for card in ("Entries", "Limits"):
+        console.wait_for_text(f"[aria-label={card}]", "02:01:00:01:00:01 at b-edge")
+
+    console.wait_for_text(".tiles", "750 pps tolerated")
+    console.click_label("Change tolerated rate")
+    console.type_text("[name=rate]", "")
+    console.submit_dialog()
+    wait_until(lambda: victim.get("/v1/incidents")["incidents"][0]["tolerated_pps"] < 20)
+
+    assert not any("not confirmed" in text for text in console.read_texts(".banner"))
+    lab.get_manager(VICTIM_ASN, 1).kill()
+    lab.get_enforcer(VICTIM_ASN).kill()
+    console.wait_for_text(".banner.warning", "Changes apply, but are not confirmed.")
+    console.click_label("Change tolerated rate")
+    console.type_text("[name=rate]", "300")
+    console.confirm_dialog()
+    console.wait_for_text("dialog [role=alert]", "In force: ")
+    console.wait_for_text(".tiles", "300 pps tolerated")
 
 
 def test_link_is_limited_only_once_every_vector_has_a_rule(start_lab, console):
