@@ -115,7 +115,7 @@ Json convert_limit(const Findings::Lease& limit) {
   json["asn"] = limit.asn();
   json["matched_pps"] = convert_optional(limit.has_matched_pps(), limit.matched_pps());
   json["legitimate_loss_fraction"] =
-      convert_optional(limit.has_legitimate_loss_fraction(), limit.legitimate_loss_fraction());
+      convert_optional(has_loss_estimate(limit), limit.legitimate_loss_fraction());
   json["harmful"] = is_harmful(limit);
   return json;
 }

@@ -15,12 +15,6 @@ namespace {
 constexpr double kSparedFractionStep = 1.0 / 8;
 constexpr double kMaxSparedFraction = 1 - kSparedFractionStep;
 
-// The classes are alternatives for the same clients.
-double get_allowance_pps(const Lease& lease) {
-  const ClientClasses classes = lease.classes.value_or(ClientClasses{});
-  return lease.rate.pps + std::max(classes.verified_rate, classes.retransmitted_rate).pps;
-}
-
 bool contains_peer(const PeerScope& scope, const wire::PeerRate& peer) {
   return std::ranges::binary_search(scope.macs, decode_mac_address(peer.mac()));
 }
@@ -74,7 +68,8 @@ PeerScope choose_peer_scope(const Lease& lease, std::span<const wire::PeerRate> 
   std::vector<wire::PeerRate> rates = sum_peer_rates(peers);
   if (current.hidden_drops)
     add_hidden_drops(current.scope, current.hidden_drops->rate_pps(), rates);
-  const double allowance_pps = get_allowance_pps(lease);
+  // The rates of the classes are no allowance, because a spared peer's forged SYNs would use them.
+  const double allowance_pps = lease.rate.pps;
   std::set<MacAddress> macs;
   for (const wire::PeerRate& peer : select_flooding_peers(rates, allowance_pps)) {
     if (peer.mac() == 0) return {};
@@ -103,7 +98,7 @@ void name_limited_peers(const Link& link, wire::LeaseStatus& status) {
       merge_peer(name_ixp_peer(link, mac), *status.mutable_peers());
     }
   } else if (const auto peer = find_sole_peer(link)) {
-    *status.add_peers() = *peer;
+    (*status.add_peers() = *peer).set_share(1);
   }
 }
 

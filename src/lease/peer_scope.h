@@ -34,4 +34,9 @@ PeerScope choose_peer_scope(const Lease& lease, std::span<const wire::PeerRate> 
 // Adds the names of a live lease's `peer_scope`, which must then be cleared.
 void name_limited_peers(const Link& link, wire::LeaseStatus& status);
 
+// True if the lease of a named status spares the other peers of its link.
+inline bool spares_other_peers(const wire::LeaseStatus& status) {
+  return !status.peers().empty() && status.peers(0).share() == 0;
+}
+
 }  // namespace bifrost

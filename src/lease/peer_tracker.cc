@@ -26,13 +26,12 @@ void PeerTracker::track_lease(const wire::LeaseStatus& status) {
   const std::vector<Link>& links = probes_.get_links();
   const auto link = std::ranges::find(links, LinkId{status.limit().link()}, &Link::id);
   if (link != links.end() && has_several_peers(*link, status.limit().direction())) {
-    schedule_poll(status.lease_id());
+    schedule_poll(status.lease_id(), 0s);
   }
 }
 
-void PeerTracker::schedule_poll(const std::string& lease_id) {
-  leases_[lease_id].timer =
-      loop_.schedule(kPeerPollInterval, [this, lease_id] { poll_probe(lease_id); });
+void PeerTracker::schedule_poll(const std::string& lease_id, Duration delay) {
+  leases_[lease_id].timer = loop_.schedule(delay, [this, lease_id] { poll_probe(lease_id); });
 }
 
 void PeerTracker::poll_probe(const std::string& lease_id) {
@@ -50,7 +49,7 @@ void PeerTracker::poll_probe(const std::string& lease_id) {
                              const auto rates = response.value_or(wire::EvidenceResponse());
                              update_scope(lease_id,
                                           {rates.peer_rates().begin(), rates.peer_rates().end()});
-                             schedule_poll(lease_id);
+                             schedule_poll(lease_id, kPeerPollInterval);
                            });
 }
 

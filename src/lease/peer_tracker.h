@@ -28,7 +28,7 @@ class PeerTracker {
     Timer timer;
   };
 
-  void schedule_poll(const std::string& lease_id);
+  void schedule_poll(const std::string& lease_id, Duration delay);
   void poll_probe(const std::string& lease_id);
   void update_scope(const std::string& lease_id, std::vector<wire::PeerRate> peers);
 

@@ -1,174 +1,30 @@
-"""IXP ports and scrubbers, on Linux routers in namespaces with no route out, and in the lab.
+"""IXP ports and scrubbers, on Linux routers in namespaces with no route out, and in the lab."""
 
-customer -- b --+
-                ix -- a -- victim
-non-member -----+     |
-                      scrubber
-"""
-
+import json
 import random
-import socket
+import signal
 import struct
-import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.enforcement import ROUTER_MAC, build_routable_frame, list_leases, wait_for_leases
-from support.packets import build_pcap
-from support.router_alliance import RouterAlliance
+from support.enforcement import list_leases, wait_for_leases
+from support.ixp_network import (
+    ASNS,
+    FLOOD_PPS,
+    PEER_MACS,
+    VICTIM_ADDRESS,
+    IxpNetwork,
+    list_ends,
+)
+from support.lab import wait_until
 from support.scenarios import make_alert, make_chain, make_flood
-
-ASNS = {"a": 64512, "b": 64513}
-VICTIM_ADDRESS = "198.18.0.2"
-FLOOD_PPS = 3000
-FLOOD_DURATION_S = 60
-CLIENT_PPS = 100
-
-
-class Network(RouterAlliance):
-    def __init__(self, create_namespace, directory):
-        names = ["a", "b", "ix", "customer", "non-member", "scrubber", "victim"]
-        super().__init__(create_namespace, directory, ASNS, names)
-        self.executor = ThreadPoolExecutor()
-        self.is_stopped = threading.Event()
-        self.nodes["ix"].run("ip link add name fabric up type bridge")
-        for host, name in enumerate(["a", "b", "non-member"], 1):
-            self.nodes["ix"].add_veth(f"to-{name}", self.nodes[name], "ix")
-            self.nodes["ix"].run(f"ip link set dev to-{name} master fabric")
-            self.nodes[name].run(f"ip address add 198.18.1.{host}/24 dev ix")
-        self.connect_nodes("a", "victim", "victim", 0)
-        self.connect_nodes("b", "customer", "customer", 2)
-        self.connect_nodes("a", "scrubber", "clean", 3)
-        self.connect_nodes("a", "scrubber", "dirty", 4)
-        for name, route in [
-            ("victim", "default via 198.18.0.1"),
-            ("customer", "default via 198.18.2.1"),
-            ("scrubber", "default via 198.18.3.1"),
-            ("b", "198.18.0.0/24 via 198.18.1.1"),
-            ("non-member", "198.18.0.0/24 via 198.18.1.1"),
-            ("a", "198.18.2.0/24 via 198.18.1.2"),
-            ("a", "blackhole 100.64.0.0/10"),
-        ]:
-            self.nodes[name].run(f"ip route add {route}")
-        self.nodes["a"].run(f"ip link set dev ix address {ROUTER_MAC}")
-        self.nodes["b"].run(f"ip link set dev customer address {ROUTER_MAC}")
-        self.initialize_members(create_namespace(), "198.18.0.0/24")
-        self.add_link("a", "victim", "customer")
-        self.add_link("b", "customer", "customer")
-
-    def connect_nodes(self, router, host, interface, subnet):
-        self.nodes[router].add_veth(interface, self.nodes[host], interface)
-        self.nodes[router].run(f"ip address add 198.18.{subnet}.1/24 dev {interface}")
-        self.nodes[host].run(f"ip address add 198.18.{subnet}.2/24 dev {interface}")
-
-    def add_link(self, member, interface, kind):
-        self.run_command(
-            f"member add-link {interface} -d {member} --kind {kind} --interface {interface}"
-        )
-
-    def start_alliance(self, port_kind="ixp"):
-        """Returns once the probes have learned the clients of the customer and the non-member."""
-        self.add_link("a", "ix", f"{port_kind} --peer-asn {ASNS['b']}")
-        self.add_link("b", "ix", f"{port_kind} --peer-asn {ASNS['a']}")
-        self.start_daemons()
-        server = self.open_socket("victim")
-        server.bind((VICTIM_ADDRESS, 443))
-        self.executor.submit(self.echo_requests, server)
-        for name in ("customer", "non-member"):
-            self.executor.submit(self.measure_failed_fraction, name, 120)
-        time.sleep(12)
-
-    def open_socket(self, name):
-        with self.nodes[name].enter():
-            result = socket.socket(type=socket.SOCK_DGRAM)
-        result.settimeout(1)
-        return result
-
-    def echo_requests(self, server):
-        with server:
-            while not self.is_stopped.is_set():
-                try:
-                    server.sendto(*server.recvfrom(2000))
-                except TimeoutError:
-                    pass
-
-    def measure_failed_fraction(self, name, duration_s=3):
-        """Each request comes from a new port."""
-        failed_count = 0
-        for _ in range(duration_s * CLIENT_PPS):
-            if self.is_stopped.wait(1 / CLIENT_PPS):
-                break
-            with self.open_socket(name) as client:
-                client.sendto(random.randbytes(100), (VICTIM_ADDRESS, 443))
-                try:
-                    client.recv(2000)
-                except TimeoutError:
-                    failed_count += 1
-        return failed_count / (duration_s * CLIENT_PPS)
-
-    def divert_to_scrubber(self):
-        """The scrubber drops the whole flood, which comes from 100.64.0.0/10."""
-        self.nodes["scrubber"].run(
-            "nft add table ip scrub ; add chain ip scrub forward"
-            " { type filter hook forward priority 0 ; } ;"
-            " add rule ip scrub forward ip saddr 100.64.0.0/10 drop"
-        )
-        self.nodes["a"].run(f"ip route add {VICTIM_ADDRESS} via 198.18.4.2 table 7")
-        self.nodes["a"].run("ip rule add iif ix table 7")
-
-    def start_flood(self, name):
-        """Sends NTP responses from `name`, and alerts."""
-        frames = (
-            build_routable_frame(
-                f"100.64.{index % 251}.{index % 241 + 1}",
-                VICTIM_ADDRESS,
-                17,
-                struct.pack("!4HQ", 123, 9, 16, 0, index),
-            )
-            for index in range(FLOOD_DURATION_S * FLOOD_PPS // 4)
-        )
-        capture = self.directory / "flood.pcap"
-        capture.write_bytes(build_pcap(frames))
-        interface = "customer" if name == "customer" else "ix"
-        options = f"--intf1={interface} --timer=nano --pps={FLOOD_PPS} --loop=4"
-        self.nodes[name].start(["tcpreplay", *options.split(), capture], f"{capture}.log")
-        time.sleep(3)
-        with self.nodes["a"].enter():
-            alert = {"destination": VICTIM_ADDRESS, "vector": "udp"}
-            response = self.get_manager("a").request("POST", "/v1/incidents", alert)
-        self.incident_id = response.body["id"]
-
-    def get_incident(self):
-        with self.nodes["a"].enter():
-            return self.get_manager("a").get(f"/v1/incidents/{self.incident_id}")
-
-    def expect_only_entry(self, member, link):
-        """Checks that `link` is the only one that is named or limited, and returns the incident."""
-        with self.nodes[member].enter():
-            wait_for_leases(self.get_manager(member), link=link, state="active")
-        time.sleep(8)  # Longer than a fallback's delay.
-        incident = self.get_incident()
-        assert list_ends(incident["ingress"]) == {(ASNS[member], link)}
-        assert incident["reentries"] == incident["boundaries"] == incident["undecided"] == []
-        for name in ASNS:
-            with self.nodes[name].enter():
-                links = [lease["link"] for lease in list_leases(self.get_manager(name))]
-            assert links == ([link] if name == member else [])
-        return incident
 
 
 @pytest.fixture
 def network(create_namespace, tmp_path):
-    network = Network(create_namespace, tmp_path)
-    yield network
-    network.is_stopped.set()
-    network.executor.shutdown()
-
-
-def list_ends(entries):
-    return {(entry["asn"], entry["link"]) for entry in entries}
+    with IxpNetwork(create_namespace, tmp_path) as network:
+        yield network
 
 
 def list_peers(incident):
@@ -178,6 +34,7 @@ def list_peers(incident):
 def test_scrubbers_return_link_is_no_entry(network):
     for interface in ("dirty", "clean"):
         network.add_link("a", interface, "scrubber")
+    network.add_ports()
     network.start_alliance()
     network.divert_to_scrubber()
     network.start_flood("customer")
@@ -187,6 +44,7 @@ def test_scrubbers_return_link_is_no_entry(network):
 
 
 def test_members_flood_is_followed_across_an_ixp(network):
+    network.add_ports()
     network.start_alliance()
     with network.nodes["a"].enter():
         network.run_command(f"doctor --config a/manager.toml --destination {VICTIM_ADDRESS}")
@@ -198,7 +56,8 @@ def test_members_flood_is_followed_across_an_ixp(network):
 
 @pytest.mark.parametrize("port_kind", ["ixp", "member"])
 def test_non_members_flood_enters_at_the_shared_port(network, port_kind):
-    network.start_alliance(port_kind)
+    network.add_ports(port_kind)
+    network.start_alliance()
     network.start_flood("non-member")
     peers = list_peers(network.expect_only_entry("a", "ix"))
     assert (ASNS["a"], "ix", None) in peers
@@ -206,6 +65,99 @@ def test_non_members_flood_enters_at_the_shared_port(network, port_kind):
         text = network.run_command(f"incident show --config a/manager.toml {network.incident_id}")
     assert "enters on" in text and f"AS{ASNS['b']} b, via" not in text
     assert network.measure_failed_fraction("customer") < 0.01
+
+
+def write_ixf_export(network, asns_by_peer):
+    members = [
+        {"asnum": asn, "name": name, "connection_list": [{"vlan_list": [vlan]}]}
+        for name, asn in asns_by_peer.items()
+        for vlan in [{"ipv4": {"mac_addresses": [PEER_MACS[name]]}}]
+    ]
+    (network.directory / "a/ixf.json").write_text(json.dumps({"member_list": members}))
+
+
+def replace_setting(config_file, old_text, new_text):
+    assert old_text in config_file.read_text()
+    config_file.write_text(config_file.read_text().replace(old_text, new_text))
+
+
+def find_daemon(network, config_name):
+    config_file = network.directory / "a" / config_name
+    return next(daemon for daemon in reversed(network.daemons) if daemon.args[-1] == config_file)
+
+
+def restart_daemon(network, config_name):
+    daemon = find_daemon(network, config_name)
+    daemon.kill()
+    daemon.wait()
+    log_file = daemon.args[-1].with_suffix(".log")
+    network.daemons.append(network.nodes["a"].start(daemon.args[2:], log_file))
+
+
+def start_copying_flood(network, name):
+    """Only their payloads tell its packets from those of the customer's clients."""
+    packets = (
+        ("198.18.2.2", struct.pack("!4HQ92x", port, 443, 108, 0, random.getrandbits(64)))
+        for port in random.choices(range(32768, 61000), k=20_000)
+    )
+    return network.replay_flood(name, packets)
+
+
+def wait_for_limited_peers(network, expected_peers):
+    def has_expected_peers():
+        with network.nodes["a"].enter():
+            leases = list_leases(network.get_manager("a"), state="active")
+        return [lease.get("peers") for lease in leases] == [expected_peers]
+
+    wait_until(has_expected_peers, 15, f"a limit on {expected_peers}")
+
+
+@pytest.mark.parametrize("back_end", ["nftables", "xdp"])
+def test_limit_follows_the_flooding_peer_and_spares_the_others(network, back_end, request):
+    network.add_ports()
+    write_ixf_export(network, {"b": ASNS["b"], "non-member": 65010})
+    directory = network.directory / "a"
+    replace_setting(directory / "manager.toml", '"ixp"', '"ixp"\nixf_file = "ixf.json"')
+    if back_end == "xdp":
+        settings = f'type = "xdp"\npin_directory = "{request.getfixturevalue("pin_directory")}"'
+        replace_setting(directory / "enforcer.toml", 'type = "nftables"', settings)
+    network.start_alliance(clients=["customer", "non-member", "other-peer"])
+    innocent_loss = network.executor.submit(network.measure_failed_fraction, "customer", 20)
+
+    flood = start_copying_flood(network, "non-member")
+    time.sleep(1)
+    network.send_alert()
+    first_peer = {"asn": 65010, "description": "non-member"}
+    wait_for_limited_peers(network, [first_peer])
+    wait_until(lambda: network.get_incident()["ingress"])
+    assert network.get_incident()["ingress"][0]["peers"] == [{**first_peer, "share": 1}]
+
+    for config_name in ("probe-ix.toml", "enforcer.toml"):
+        restart_daemon(network, config_name)
+    time.sleep(3)
+    wait_for_limited_peers(network, [first_peer])
+
+    flood.kill()
+    start_copying_flood(network, "other-peer")
+    wait_for_limited_peers(network, [{"mac": PEER_MACS["other-peer"]}])
+    write_ixf_export(network, {"other-peer": 65020})
+    find_daemon(network, "manager.toml").send_signal(signal.SIGHUP)
+    start_time, start_count = time.monotonic(), network.flood_packet_count
+    assert network.measure_failed_fraction("non-member") < 0.01
+    passed_pps = (network.flood_packet_count - start_count) / (time.monotonic() - start_time)
+    (limit,) = network.get_incident()["limits"]
+    assert 0 < passed_pps < limit["rate_pps"] < FLOOD_PPS / 2
+    wait_for_limited_peers(network, [{"asn": 65020, "description": "other-peer"}])
+    wait_until(lambda: network.get_incident()["ingress"][0]["peers"][0].get("asn") == 65020, 10)
+    assert innocent_loss.result() < 0.01
+
+    with network.nodes["a"].enter():
+        (lease,) = list_leases(network.get_manager("a"))
+        text = network.run_command(f"incident show --config a/manager.toml {network.incident_id}")
+        report = network.run_command(f"lease report --config a/manager.toml {lease['id']}")
+    assert "AS65010 non-member (earlier)" in text and "AS65020 other-peer at ix" in text
+    assert "Warning: the limit" not in text
+    assert "AS65020 other-peer" in report and "AS65010 non-member" in report
 
 
 def make_ixp_scenario(**fields):
@@ -241,3 +193,33 @@ def test_port_is_limited_only_while_the_sending_member_is_down(start_lab):
     assert lab.wait_for_event("rule", link="a-ix", action="remove")["t_s"] < limit_s + 20
     lab.sleep_until(lab.get_time_s() + 5)
     assert len(lab.read_history("rule", link="a-ix", action="install")) == 1
+
+
+@pytest.mark.parametrize("rule_features", ["all", "flowspec"])
+def test_two_non_members_flood_beside_a_member(start_lab, rule_features):
+    scenario = make_ixp_scenario()
+    scenario["networks"][0]["rule_features"] = rule_features
+    scenario["flows"][0]["paths"] += [
+        {"links": ["a-ix", "a-victim"], "peer_asn": asn, "share": share}
+        for asn, share in ((0x10001, 3), (0x10002, 1))
+    ]
+    lab = start_lab(scenario)
+    victim = lab.get_manager(ASNS["a"])
+    wait_for_leases(lab.get_manager(ASNS["b"]), link="b-edge", state="active")
+    macs = ["02:01:00:01:00:01", "02:01:00:01:00:02"]
+
+    def has_expected_scope():
+        (lease,) = wait_for_leases(victim, link="a-ix", state="active")
+        if rule_features == "all":
+            return lease.get("peers") == [{"mac": mac} for mac in macs]
+        return lease["covers_whole_port"] and "peers" not in lease
+
+    def has_expected_shares():
+        entries = victim.get("/v1/incidents")["incidents"][0]["ingress"]
+        peers = [peer for entry in entries for peer in entry.get("peers", []) if peer["share"] > 0]
+        return {peer["mac"]: peer["share"] for peer in peers} == pytest.approx(
+            dict(zip(macs, (0.75, 0.25))), abs=0.05
+        )
+
+    wait_until(has_expected_scope, 15)
+    wait_until(has_expected_shares, 15)

@@ -1,6 +1,7 @@
 #include "incident/leasing/reported_status.h"
 
 #include "common/identifiers.h"
+#include "common/peer_table.h"
 #include "lease/nonce.h"
 
 namespace bifrost {
@@ -53,6 +54,8 @@ wire::LeaseStatus bound_lease_status(const wire::LeaseStatus& status, const Traf
     result.set_would_drop_packet_count(status.would_drop_packet_count());
   }
   result.set_drop_counter_id(status.drop_counter_id());
+  *result.mutable_peers() = sanitize_peers(status.peers());
+  result.set_covers_whole_port(status.covers_whole_port());
   size_t byte_count = 0;
   for (const std::string& link : status.other_affected_links()) {
     byte_count += link.size() + sizeof(std::string);

@@ -71,6 +71,17 @@ TEST_F(IxpPeersTest, SurgeBesideAFloodIsSpared) {
   EXPECT_EQ(list_limited_macs(), (Macs{1, 2}));
 }
 
+TEST_F(IxpPeersTest, RatesOfTheClassesSpareNoFlood) {
+  start_member();
+  set_traffic({{1, 3000}, {2, 200, 200}});
+  wire::Order order = make_order();
+  wire::Limit limit = get_limit(order);
+  limit.mutable_classes()->set_retransmitted_pps(5000);
+  set_ordered_limit(*order.mutable_limits(0), limit);
+  place_order(order);
+  EXPECT_EQ(list_limited_macs(), Macs{1});
+}
+
 TEST_F(IxpPeersTest, SmallFloodDoesNotShieldALargeOne) {
   limit_traffic({{1, 100}, {2, 1400, 200}});
   EXPECT_EQ(list_limited_macs(), (Macs{1, 2}));

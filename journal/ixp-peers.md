@@ -1,0 +1,39 @@
+# Naming and limiting one peer of an IXP port
+
+## Problem
+
+A limit on a shared port applied to every peer. In a tester's (a model's) run on Linux routers, 74 of 119 UDP requests of an innocent peer failed,
+and the report named only the port. A flood can copy every IP and transport header of that peer's clients, so no signature helps.
+
+## Where the peer is decided
+
+| Option | Assessment |
+|---|---|
+| The MAC address in the digest input | Every hop rewrites it, so the victim's samples would match nowhere |
+| Each peer as a link of its own, with digests, ceilings and verdicts | Exact, and handshakes would judge each peer. But an exchange has up to about 1,000 peers, which multiplies a probe's filters and each answer |
+| The address as a condition of the requester's filter | Every member would learn addresses, and each move of a flood would need a round, a new evidence test and a new lease |
+| The hosting member narrows the port's rule | **Chosen.** Orders, lease identifiers and the planner stay as they are, and a requester of any release gets the narrow rule |
+
+The addresses are an attribute of a rule and not part of its match, so a change keeps the token bucket, the drop counter and the lease.
+A status reports what the enforcer holds. One that ignores the addresses therefore reports the whole port, and never a peer that it does not limit.
+
+The rule lists the flooding peers and not the spared ones. A list of spared peers would limit a moving flood at once, but it needs every
+peer that has ever sent, and it drops a rare one.
+
+## Which peers
+
+The first answer comes from a sample, because a rule that covered the port for the first second would cost an innocent peer 5% of a
+20 s test. The evidence test's response carries the rates, so this adds no round trip.
+
+| Attempt | Result |
+|---|---|
+| The largest peers, until the rest fits the rate | Selects a busy innocent peer before several small floods. It remains as the case without normal rates |
+| Normal rates from every interval within the ceiling | The interval in which a flood of 2,000 pps began raised a normal rate of 100 pps to 171. An interval now counts only if the next one is normal too |
+| The rates of a SYN rule's classes as the allowance | The retransmitted class had the victim's capacity, 2,743 pps, so two floods fitted it and the rule covered the whole port. Only the rule's own rate counts |
+| The lease's whole rate for the selected peers | The port would pass that rate plus the spared traffic, which exceeds a capacity. The spared traffic is subtracted |
+
+XDP drops before a probe on the router counts, so a limited peer looks normal. Its count is scaled by the rule's drops; otherwise two
+flooding peers would take turns in the rule.
+
+The victim's estimate of the legitimate loss is for the whole port. It showed 73% and a warning while the innocent peers lost nothing, so a
+lease with peers now has no estimate.
