@@ -612,6 +612,17 @@ components:
         tolerated_automatic: {type: boolean, description: No operator or alert has set tolerated_pps.}
         silenced_until_unix_s: {type: number, description: The end of the close's silence_s.}
 
+    Peers:
+      type: array
+      description: The IXP peers that flood or are limited, or the configured peer of another edge link.
+      items:
+        type: object
+        properties:
+          asn: {type: integer}
+          description: {type: string}
+          mac: {type: string, description: Only for an IXP peer without an ASN.}
+          share: {type: number, description: Only in an entry. Of the flood on its link; 0 if that has left the peer.}
+
     Entries:
       type: array
       description: Sorted by decreasing share.
@@ -646,6 +657,7 @@ components:
           suspect_count: {type: integer, description: Of the matched samples.}
           normal_count: {type: integer}
           baseline_pps: {type: "null", deprecated: true}
+          peers: {$ref: "#/components/schemas/Peers"}
           boundary_asn: {type: integer, description: The member behind a boundary.}
           contact: {type: string, description: Of boundary_asn.}
 
@@ -717,6 +729,8 @@ components:
           detail: {type: string}
           dropped_packet_count: {type: integer, description: A lower bound over all of the lease's rules.}
           would_drop_packet_count: {type: integer, description: For a dry run whose back end can count.}
+          peers: {$ref: "#/components/schemas/Peers"}
+          covers_whole_port: {const: true, description: The rule limits every peer of an IXP port.}
           other_affected_links: {type: array, items: {type: string}}
           matched_pps:
             type: [number, "null"]

@@ -22,6 +22,7 @@ Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attem
 - [attribution-failures](attribution-failures.md): Wrong shares, transit links and hidden entries.
 - [path-reconstruction](path-reconstruction.md): Paths with unobserved links. *Partly superseded.*
 - [link-kinds](link-kinds.md): IXP ports and scrubbers.
+- [ixp-peers](ixp-peers.md): Naming and limiting one peer of an IXP port.
 - [routing-loops](routing-loops.md): Loops, the order of two entries, and stalled mirrors.
 - [outbound-rates](outbound-rates.md): The own rate of an outbound link. *Partly superseded.*
 - [hidden-entries](hidden-entries.md): Entries behind a limit. *Partly superseded.*

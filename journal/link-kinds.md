@@ -19,7 +19,7 @@ to an IXP and another received from one has crossed between them, and is then tr
 |---|---|
 | Keep the exit and the reentry, and place no limit on a reentry at an IXP | The order of two entries is an estimate from mean TTLs, and copies have no reentries at all |
 | Pair two ports only if a configured list of peers contains the other member | A stale list gets a whole port limited. Without lists, the error is a path that omits a non-member between two IXPs |
-| Source MAC addresses | Exact, and names a non-member too, but needs new counts at the probes. Not built |
+| Source MAC addresses | Exact, and names a non-member too, but needs new counts at the probes. They now [name and limit peers](ixp-peers.md), but pair no matches |
 | Pair the matches of each sample | **Chosen.** Receivers are paired from the victim outward, and no pair may close a cycle. An unobserved port counts if its member's other matches need it |
 
 A member cannot know who sent a packet to its port, so the order in a query places no limit there. That costs one further round trip.
