@@ -161,7 +161,7 @@ void add_member_commands(CLI::App& app, const ArgumentsPointer& arguments) {
       add_file_command(
           group, "add-link", "Add a link, with its probe's configuration and certificate",
           [arguments] { return add_link(arguments->directory, arguments->link); },
-          "Managers and enforcers that are running need a restart."),
+          "Reload the managers and enforcers that are running."),
       arguments->link);
   add_file_command(
       group, "rotate-keys", "Create a new CA and signing key beside the current ones",

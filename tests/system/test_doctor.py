@@ -42,7 +42,8 @@ def test_doctor_names_a_changed_setting_that_a_reload_does_not_apply(start_lab):
         wait_until(lambda: manager.read_metrics()[gauge] == expected_gauge)
         return run_program("bifrost", "doctor", "--config", config_file).stdout
 
+    webhook = '\n[webhook]\nurl = "http://127.0.0.1:9/"\n'
+    assert "to apply the changes to webhook.url in" in reload_and_run_doctor(webhook, 1)
     link = '\n[[links]]\nid = "new"\nkind = "customer"\n'
-    assert "to apply the changes to links in" in reload_and_run_doctor(link, 1)
     prefix = '\n[[prefixes]]\nprefix = "198.18.0.1"\ncapacity_pps = 1000\n'
-    assert "restart" not in reload_and_run_doctor(prefix, 0)
+    assert "restart" not in reload_and_run_doctor(link + prefix, 0)
