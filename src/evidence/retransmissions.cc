@@ -1,6 +1,7 @@
 #include "evidence/retransmissions.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 namespace bifrost {
@@ -79,6 +80,40 @@ bool shows_retransmitted_failures(std::vector<Sample> samples,
   std::erase_if(samples,
                 [&](const Sample& sample) { return !keys.contains(get_syn_key(sample.input)); });
   return shows_retransmissions(samples, traffic);
+}
+
+double bound_retransmitted_fraction(std::span<const Sample> samples, double offered_pps) {
+  // A client's first timeout is 1 s, so the SYNs near the ends may have their repetition outside.
+  constexpr Duration kMargin = 1500ms;
+  constexpr Duration kMinInnerDuration = 2s;
+  std::vector<std::pair<SynKey, TimePoint>> syns = list_sent_syns(samples);
+  // Several links on one path sample the same packet.
+  const auto copies = std::ranges::unique(syns, [](const auto& earlier, const auto& later) {
+    return earlier.first == later.first &&
+           later.second - earlier.second < kMinRetransmissionInterval;
+  });
+  syns.erase(copies.begin(), copies.end());
+  if (syns.empty()) return 1;
+  const auto [oldest, newest] = std::ranges::minmax(samples, {}, &Sample::time);
+  const TimePoint start = oldest.time + kMargin;
+  const TimePoint end = newest.time - kMargin;
+  if (end - start < kMinInnerDuration) return 1;
+  double count = 0;
+  double repeated_count = 0;
+  for (size_t index = 0; index < syns.size(); ++index) {
+    const auto& [key, time] = syns[index];
+    if (time < start || time > end) continue;
+    ++count;
+    if ((index > 0 && syns[index - 1].first == key) ||
+        (index + 1 < syns.size() && syns[index + 1].first == key)) {
+      ++repeated_count;
+    }
+  }
+  if (count == 0) return 1;
+  // A repetition is recognized only if both SYNs are samples, so they are counted in pairs.
+  const double sampled_fraction = std::min(1.0, count / (offered_pps * to_seconds(end - start)));
+  const double max_pair_count = std::pow(std::sqrt(repeated_count / 2) + 2, 2);
+  return std::min(1.0, 2 * max_pair_count / (count * sampled_fraction));
 }
 
 FailureInterval find_failure_interval(std::vector<TimePoint> incomplete_times,

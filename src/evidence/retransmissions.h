@@ -18,6 +18,11 @@ bool shows_retransmitted_failures(std::vector<Sample> samples,
                                   std::span<const Sample> incomplete_samples,
                                   const LinkTraffic& traffic);
 
+// Returns an upper bound on the part of a link's `offered_pps` that consists of SYNs which are sent
+// more than once. `samples` are drawn uniformly from those packets. Returns 1 if they are too few
+// or too close in time to show it.
+double bound_retransmitted_fraction(std::span<const Sample> samples, double offered_pps);
+
 // The time that holds the middle 80% of a link's incomplete handshakes.
 struct FailureInterval {
   TimePoint start;

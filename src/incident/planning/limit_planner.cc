@@ -1,6 +1,7 @@
 #include "incident/planning/limit_planner.h"
 
 #include "common/protocol_limits.h"
+#include "incident/planning/expired_leases.h"
 #include "incident/planning/fallbacks.h"
 #include "incident/planning/lease_renewal.h"
 #include "incident/planning/link_overrides.h"
@@ -98,6 +99,7 @@ LimitPlan plan_limits(PlanInput input) {
     plan.limit_states[port] = wire::LIMIT_STATE_LIMITED;
   plan.overload = explain_overload(input, verdicts, limits, plan.proposals);
   plan.entries = std::move(verdicts.entries);
+  name_expired_leases(input, plan.entries);
   plan.limits = std::move(limits);
   return plan;
 }

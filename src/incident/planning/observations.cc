@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "incident/planning/abandoned_syns.h"
 #include "incident/planning/limit_overlaps.h"
 #include "packet/filter_algebra.h"
 
@@ -192,6 +193,10 @@ LinkTraffic build_traffic(const PlanInput& input, const LeaseIndex& lease_index,
   // Uploads have no handshakes, so they are like SYNs whose answers take another route.
   if (stream.source == SampleSource::kOffered && !has_clients) {
     traffic.expected_handshake_count = INFINITY;
+  }
+  if (shows_abandoned_syns(input, stream, entry, group_index)) {
+    traffic.expected_handshake_count = INFINITY;
+    traffic.has_retransmissions = false;
   }
   return traffic;
 }

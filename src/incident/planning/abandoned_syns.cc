@@ -1,0 +1,48 @@
+#include "incident/planning/abandoned_syns.h"
+
+namespace bifrost {
+namespace {
+
+// The victim's samples are a mean over the evidence window, so any later rise may be the link's.
+double bound_delivered_syn_pps(const PlanInput& input, const DirectedLink& link) {
+  const SampleStream& victim = *input.streams.front();
+  double link_pps = 0;
+  double other_pps = 0;
+  for (const ConfirmedEntry& entry : victim.found.entries) {
+    if (entry.key.kind != EntryKind::kIngress) continue;
+    for (size_t index = 0; index < entry.traffic.size(); ++index) {
+      const bool is_syn = victim.found_groups[index].filter.vector == wire::VECTOR_TCP_SYN;
+      // Packets that reenter are counted at their first entry.
+      (entry.key.link == link && is_syn ? link_pps : other_pps) +=
+          entry.key.link == link ? entry.traffic[index].delivered_pps
+                                 : entry.own_traffic[index].delivered_pps;
+    }
+  }
+  return std::max(link_pps, input.delivered.pps - other_pps);
+}
+
+}  // namespace
+
+bool shows_abandoned_syns(const PlanInput& input, const SampleStream& stream,
+                          const ConfirmedEntry& entry, size_t group_index) {
+  const TrafficGroup& group = stream.found_groups[group_index];
+  const DirectedLink& link = entry.key.link;
+  const auto& victim_rounds = input.streams.front()->window.get_rounds();
+  if (stream.source != SampleSource::kLinks || !group.uses_handshakes ||
+      !input.leases.find_link_leases(link).empty() || victim_rounds.empty() ||
+      victim_rounds.back().result->get_samples().is_partial) {
+    return false;
+  }
+  const std::optional<LinkCount> count = input.counts.find_count(link, group.filter, input.now);
+  if (!count || count->offered_pps == 0) return false;
+  const double offered_pps = count->offered_pps;
+  const double retransmitted_pps =
+      offered_pps *
+      bound_retransmitted_fraction(entry.groups[group_index].samples.samples, offered_pps);
+  // A rule before the sampled link may have dropped the first SYN of each client that arrives.
+  const double delivered_pps = bound_delivered_syn_pps(input, link);
+  const double max_client_pps = std::max(retransmitted_pps, delivered_pps) + delivered_pps;
+  return max_client_pps < offered_pps / 2;
+}
+
+}  // namespace bifrost

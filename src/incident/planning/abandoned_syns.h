@@ -1,0 +1,15 @@
+// A rule with classes passes an upstream entry's clients and drops its flood, so the handshakes
+// that the victim sees from that entry complete. The samples from before the rule have no outcomes,
+// but a client whose SYN is dropped sends it again.
+#pragma once
+
+#include "incident/planning/plan_input.h"
+
+namespace bifrost {
+
+// True if most of the group's SYNs on the link neither reach the victim nor are retransmitted.
+// `stream` has the samples of limited links, and the link of `entry` has no lease itself.
+bool shows_abandoned_syns(const PlanInput& input, const SampleStream& stream,
+                          const ConfirmedEntry& entry, size_t group_index);
+
+}  // namespace bifrost

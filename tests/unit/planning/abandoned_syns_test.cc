@@ -1,0 +1,51 @@
+#include "incident/planning/abandoned_syns.h"
+
+#include "planning_fixture.h"
+#include "tests/unit/evidence/test_rounds.h"
+
+namespace bifrost {
+namespace {
+
+// A limit downstream of kEdge supplies all of its 200 SYNs a second as samples.
+class AbandonedSynTest : public PlanningTest {
+ protected:
+  bool shows_flood(bool is_retransmitted) {
+    SampleStream links{SampleSource::kLinks};
+    links.found_groups = {{.filter = syns_, .plain_filter = syns_, .uses_handshakes = true}};
+    ConfirmedEntry entry{.key = {kEdge}, .groups = std::vector<GroupEvidence>(1)};
+    for (uint32_t index = 0; index < 2000; ++index) {
+      const uint32_t number = is_retransmitted ? index - index / 200 % 2 * 200 : index;
+      entry.groups[0].samples.samples.push_back(
+          {build_digest_input({.tcp_sequence = number, .tcp_flags = kTcpFlagSyn}),
+           now_ - 10s + 5ms * index});
+    }
+    set_count({kEdge, syns_}, 200, 40);
+    return shows_abandoned_syns(get_input(), links, entry, 0);
+  }
+
+  void SetUp() override { stream_.window.add_round(make_round({1}, now_)); }
+
+  const TrafficFilter syns_{kUdp.destination, wire::VECTOR_TCP_SYN};
+};
+
+TEST_F(AbandonedSynTest, DroppedSynsAreAFloodUnlessTheyAreRetransmitted) {
+  delivered_.pps = 10;
+  EXPECT_TRUE(shows_flood(false));
+  EXPECT_FALSE(shows_flood(true));
+}
+
+TEST_F(AbandonedSynTest, SynsThatReachTheVictimNeedNoRetransmission) {
+  delivered_.pps = 200;
+  EXPECT_FALSE(shows_flood(false));
+  // An earlier rule may pass only each client's second SYN.
+  delivered_.pps = 100;
+  EXPECT_FALSE(shows_flood(false));
+}
+
+TEST_F(AbandonedSynTest, VictimWithoutSamplesShowsNothing) {
+  stream_.window = {};
+  EXPECT_FALSE(shows_flood(false));
+}
+
+}  // namespace
+}  // namespace bifrost
