@@ -67,13 +67,14 @@ Result<> run_enforcer(const std::filesystem::path& config_path) {
   EnforcerRegisterStorage register_storage(config.node.data_directory / "registers.sqlite");
   // The data plane uses the loop's background thread, and a stalled disk must delay no rule change.
   boost::asio::thread_pool register_writer(1);
-  RegisterReplica registers(loop, runtime->get_transport(), register_storage, {},
-                            [&](const auto& work, const auto& on_done) {
-                              boost::asio::post(register_writer, [&loop, work, on_done] {
-                                work();
-                                loop.post(on_done);
-                              });
-                            });
+  RegisterReplica registers(
+      loop, runtime->get_transport(), register_storage, {},
+      make_register_write_function(register_storage, [&](const auto& work, const auto& on_done) {
+        boost::asio::post(register_writer, [&loop, work, on_done] {
+          work();
+          loop.post(on_done);
+        });
+      }));
   BIFROST_TRY(registers.start());
   RosterRelay roster_relay(runtime->get_transport());
   runtime->add_health_check([&] { return service.check_health(); });

@@ -9,7 +9,7 @@ namespace bifrost {
 
 Result<> EnforcerRegisterStorage::open_database() {
   if (database_) return {};
-  BIFROST_ASSIGN(database_, open_sqlite_storage(path_));
+  BIFROST_ASSIGN(database_, open_sqlite_storage(path_, {}, JournalMode::kExclusiveWal));
   return {};
 }
 

@@ -26,7 +26,8 @@ RegisterSigner make_register_signer(const ManagerEnvironment& environment) {
 Manager::Manager(const ManagerEnvironment& environment, std::vector<Link> links, Policy policy)
     : environment_(environment),
       registers_(environment.loop, environment.transport, environment.storage,
-                 make_register_signer(environment)),
+                 make_register_signer(environment),
+                 std::bind_front(&ReplicatedLog::write_registers, &log_)),
       log_(environment.loop, environment.transport, environment.storage),
       probes_(environment.loop, environment.transport, environment.roster, std::move(links)),
       delegation_(environment.loop, environment.transport, environment.roster, environment.signer),
@@ -57,6 +58,7 @@ Manager::Manager(const ManagerEnvironment& environment, std::vector<Link> links,
                           });
   delegation_.set_handler(wire::Request::kOrder,
                           std::bind_front(&OrderService::handle_order, &orders_));
+  log_.set_commit_handler([this] { registers_.start_write(); });
   probes_.set_alert_handler(std::bind_front(&Manager::handle_flood_alert, this));
   environment.roster.subscribe([this] { update_replicas(); });
   update_replicas();

@@ -29,10 +29,15 @@ class EventStorage : public RegisterStorage {
   // Returns false to end the scan.
   using EventVisitor = std::function<bool(wire::Event&)>;
 
-  // Stores all of `events` durably, or none. After an error all may be present, until the next
-  // write succeeds. Replaces an event with the same identity. Discards the checkpoint if it covers
-  // the logical time of one of them.
-  virtual Result<> write(std::span<const wire::Event> events) = 0;
+  // Stores all of `events` and `registers` durably, or none. After an error all may be present,
+  // until the next write succeeds. Replaces an event with the same identity. Discards the
+  // checkpoint if it covers the logical time of one of them.
+  virtual Result<> commit_changes(std::span<const wire::Event> events,
+                                  const RegisterUpdate& registers) = 0;
+  Result<> write(std::span<const wire::Event> events) { return commit_changes(events, {}); }
+  Result<> write_registers(const RegisterUpdate& update) final {
+    return commit_changes({}, update);
+  }
 
   // Returns an empty checkpoint if there is none, or if it is corrupt.
   virtual Result<wire::LogCheckpoint> read_checkpoint() = 0;

@@ -75,9 +75,12 @@ Result<> EventTable::open_table(bool has_archive) {
   return {};
 }
 
-Result<> EventTable::write_events(std::span<const wire::Event> events) {
-  database_.enable_rollback_journal();
-  if (Result<> result = database_.end_transaction(insert_events(events)); !result) {
+Result<> EventTable::write_events(std::span<const wire::Event> events,
+                                  const std::function<Result<>()>& update_other_tables) {
+  database_.set_journal_mode();
+  if (Result<> result =
+          database_.end_transaction(insert_events(events).and_then(update_other_tables));
+      !result) {
     for (const wire::Event& event : events)
       failed_ids_.emplace(event.writer_id(), event.sequence());
     return result;

@@ -23,7 +23,9 @@ class EventTable {
   // Call once, after the database is open.
   Result<> open_table(bool has_archive);
 
-  Result<> write_events(std::span<const wire::Event> events);
+  // `update_other_tables` runs within the transaction.
+  Result<> write_events(std::span<const wire::Event> events,
+                        const std::function<Result<>()>& update_other_tables);
   Result<uint64_t> find_logical_time(size_t later_count);
   Result<> scan_after(uint64_t logical_time, const EventVisitor& visitor);
   Result<> scan_backward(EventOrder end, const EventVisitor& visitor);

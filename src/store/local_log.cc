@@ -163,6 +163,13 @@ void LocalLog::append(wire::Event event, bool is_retried, CommitCallback on_done
           .on_done = std::move(on_done)});
 }
 
+void LocalLog::write_registers(RegisterUpdate update,
+                               std::function<void(const Result<>&)> on_done) {
+  submit({.on_done = [on_done = std::move(on_done)](
+                         const Result<uint64_t>& result) { on_done(result.map([](uint64_t) {})); },
+          .registers = std::move(update)});
+}
+
 void LocalLog::merge(std::vector<wire::Event> events, CommitCallback on_done) {
   Submission submission{.events = std::move(events), .on_done = std::move(on_done)};
   if (!is_stalled_) return submit(std::move(submission));
@@ -188,12 +195,14 @@ void LocalLog::submit(Submission submission) {
 // Sequences are assigned here, one commit at a time, so a failed commit leaves no hole.
 void LocalLog::start_commit() {
   if (std::exchange(needs_new_writer_id_, false)) writer_id_ = loop_.generate_random();
+  if (on_commit_) on_commit_();
   auto commit = std::make_shared<Commit>();
   commit->submissions = std::exchange(failed_submissions_, {});
   std::ranges::move(queue_, std::back_inserter(commit->submissions));
   queue_.clear();
   LogPositions positions = positions_;
   for (Submission& submission : commit->submissions) {
+    if (!submission.registers.is_empty()) commit->registers = std::move(submission.registers);
     for (wire::Event& event : submission.events) {
       if (submission.is_local) {
         event.set_writer_id(writer_id_);
@@ -206,8 +215,11 @@ void LocalLog::start_commit() {
     }
   }
   stall_timer_ = loop_.schedule(kCommitStallTimeout, [this, commit] { handle_stall(*commit); });
-  loop_.run_blocking([this, commit] { commit->result = storage_.write(commit->events); },
-                     [this, commit] { finish_commit(std::exchange(*commit, {})); });
+  loop_.run_blocking(
+      [this, commit] {
+        commit->result = storage_.commit_changes(commit->events, commit->registers);
+      },
+      [this, commit] { finish_commit(std::exchange(*commit, {})); });
 }
 
 void LocalLog::handle_stall(const Commit& commit) {

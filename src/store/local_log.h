@@ -51,6 +51,11 @@ class LocalLog {
   void append(wire::Event event, bool is_retried, CommitCallback on_done);
   // Commits the events that earlier commits failed to store.
   void flush(CommitCallback on_done) { submit({.on_done = std::move(on_done)}); }
+  // Stores `update` in the next commit, so that it shares that commit's syncs. Call it again only
+  // after `on_done`.
+  void write_registers(RegisterUpdate update, std::function<void(const Result<>&)> on_done);
+  // `handler` runs before each commit, and may add to it.
+  void set_commit_handler(std::function<void()> handler) { on_commit_ = std::move(handler); }
   // Stores those of another replica's events that extend the local positions.
   void merge(std::vector<wire::Event> events, CommitCallback on_done);
 
@@ -80,10 +85,12 @@ class LocalLog {
     bool is_retried = false;  // A local event; those of other replicas always are.
     CommitCallback on_done;
     uint64_t last_sequence = 0;
+    RegisterUpdate registers;  // Their writer repeats them after a failure.
   };
   struct Commit {
     std::vector<Submission> submissions;
     std::vector<wire::Event> events;
+    RegisterUpdate registers;
     Result<> result;
   };
   struct Search;
@@ -112,6 +119,7 @@ class LocalLog {
   LogPositions published_positions_;
   std::map<uint64_t, uint64_t> first_logical_times_;  // By writer id.
   std::vector<EventLog::EventHandler> handlers_;
+  std::function<void()> on_commit_;
   std::vector<Submission> queue_;
   std::vector<Submission> failed_submissions_;  // Without callbacks.
   std::optional<Error> write_error_;

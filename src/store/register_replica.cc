@@ -13,6 +13,9 @@ namespace {
 constexpr uint32_t kRegisterProtocolRevision = 2;
 // How long a request waits for a quorum, and how long a node may take to connect and catch up.
 constexpr Duration kQuorumTimeout = 2s;
+// A write waits up to this long for a slow local disk, and then briefly for equally slow ones.
+constexpr Duration kLocalWriteTimeout = 10s;
+constexpr Duration kSlowPeerDiskTimeout = 1s;
 constexpr Duration kRegisterPollInterval = 50ms;
 // One batch at a time is in flight, so a catch-up delays other messages by at most this much.
 constexpr size_t kMaxRegisterBatchBytes = 256 << 10;
@@ -29,12 +32,14 @@ auto make_version_conflict(const std::string& key) {
 }  // namespace
 
 RegisterReplica::RegisterReplica(EventLoop& loop, Transport& transport, RegisterStorage& storage,
-                                 RegisterSigner signer, BlockingExecutor executor)
+                                 RegisterSigner signer, RegisterWriteFunction write_update)
     : loop_(loop),
       transport_(transport),
       signer_(std::move(signer)),
       writer_(loop, map_, storage,
-              executor ? std::move(executor) : std::bind_front(&EventLoop::run_blocking, &loop),
+              write_update ? std::move(write_update)
+                           : make_register_write_function(
+                                 storage, std::bind_front(&EventLoop::run_blocking, &loop)),
               [this] { schedule_progress(); }) {
   transport_.set_handler(wire::Envelope::kRegisterSync,
                          [this](const NodeId& sender, wire::Envelope& message) {
@@ -166,7 +171,7 @@ void RegisterReplica::notify_subscribers(const std::vector<std::string>& keys) {
 }
 
 void RegisterReplica::add_request(bool is_write, std::function<void(WriteOutcome)> on_done) {
-  requests_.push_back({is_write, message_number_ + 1, map_.get_change_number(),
+  requests_.push_back({is_write, message_number_ + 1, map_.get_change_number(), loop_.now(),
                        loop_.now() + kQuorumTimeout, std::move(on_done)});
   for (auto& [peer, connection] : connections_) connection.needs_reply = true;
   schedule_progress();
@@ -409,6 +414,10 @@ void RegisterReplica::complete_requests() {
       const Vote vote = get_vote(request, voter);
       outcome.copy_count += vote == Vote::kCounted ? 1 : 0;
       is_pending |= vote == Vote::kPending;
+    }
+    if (get_vote(request, transport_.get_local_node()) == Vote::kPending) {
+      request.deadline = std::clamp(loop_.now() + kSlowPeerDiskTimeout, request.deadline,
+                                    request.start_time + kLocalWriteTimeout);
     }
     if (!outcome.is_confirmed() && is_pending && loop_.now() < request.deadline) return false;
     callbacks.emplace_back(std::bind_front(std::move(request.on_done), outcome));

@@ -32,9 +32,10 @@ struct RegisterSigner {
 
 class RegisterReplica final : public RegisterStore {
  public:
-  // An enforcer has no `signer` and must not write. A null `executor` means loop.run_blocking().
+  // An enforcer has no `signer` and must not write. A null `write_update` means a write to
+  // `storage` by loop.run_blocking().
   RegisterReplica(EventLoop& loop, Transport& transport, RegisterStorage& storage,
-                  RegisterSigner signer = {}, BlockingExecutor executor = nullptr);
+                  RegisterSigner signer = {}, RegisterWriteFunction write_update = nullptr);
 
   // For a manager: names the member's managers and enforcers. Call before start() and on each
   // change. The local node counts toward quorums only if it is one of them.
@@ -42,6 +43,8 @@ class RegisterReplica final : public RegisterStore {
   // Passes the stored registers to the subscribers. Call once, after every subscribe() and before
   // the first write().
   Result<> start();
+  // Passes the unstored changes to `write_update` now, unless a write is in progress.
+  void start_write() { writer_.start_write(); }
   const std::optional<Error>& get_write_error() const { return writer_.get_error(); }
   // For a manager: true if this node and the responsive ones can confirm a write.
   bool has_quorum() const;
@@ -89,6 +92,7 @@ class RegisterReplica final : public RegisterStore {
     bool is_write = false;
     uint64_t first_number = 0;  // A node has answered once it echoes this message or a later one.
     uint64_t change_number = 0;
+    TimePoint start_time;
     TimePoint deadline;
     std::function<void(WriteOutcome outcome)> on_done;
   };

@@ -9,7 +9,7 @@
 namespace bifrost {
 
 Result<std::vector<wire::Register>> read_register_rows(SqliteDatabase& database);
-// Applies all of `update` durably, or none of it.
-Result<> write_register_rows(SqliteDatabase& database, const RegisterUpdate& update);
+// Call within a transaction.
+Result<> update_register_rows(SqliteDatabase& database, const RegisterUpdate& update);
 
 }  // namespace bifrost

@@ -12,6 +12,8 @@ namespace bifrost {
 struct RegisterUpdate {
   std::vector<wire::Register> entries;  // Each replaces the register with its key.
   std::vector<std::string> erased_keys;
+
+  bool is_empty() const { return entries.empty() && erased_keys.empty(); }
 };
 
 class RegisterStorage {

@@ -10,19 +10,27 @@
 
 namespace bifrost {
 
+// Stores `update` off the loop's thread. `on_done` runs on the loop, after the call.
+using RegisterWriteFunction =
+    std::function<void(RegisterUpdate update, std::function<void(const Result<>&)> on_done)>;
+
 // Has the contract of EventLoop::run_blocking().
 using BlockingExecutor =
     std::function<void(std::function<void()> work, std::function<void()> on_done)>;
+
+// The result gives each update a transaction of its own.
+RegisterWriteFunction make_register_write_function(RegisterStorage& storage,
+                                                   BlockingExecutor executor);
 
 class RegisterWriter {
  public:
   // `on_progress` runs after each attempt.
   RegisterWriter(EventLoop& loop, RegisterMap& map, RegisterStorage& storage,
-                 BlockingExecutor executor, std::function<void()> on_progress)
+                 RegisterWriteFunction write_update, std::function<void()> on_progress)
       : loop_(loop),
         map_(map),
         storage_(storage),
-        executor_(std::move(executor)),
+        write_update_(std::move(write_update)),
         on_progress_(std::move(on_progress)) {}
 
   // Fills the map, which must be empty. Blocks.
@@ -36,18 +44,12 @@ class RegisterWriter {
   const std::optional<Error>& get_error() const { return error_; }
 
  private:
-  struct Write {
-    RegisterUpdate update;
-    uint64_t change_number = 0;
-    Result<> result;
-  };
-
-  void finish_write(const Write& write);
+  void finish_write(uint64_t change_number, const Result<>& result);
 
   EventLoop& loop_;
   RegisterMap& map_;
   RegisterStorage& storage_;
-  BlockingExecutor executor_;
+  RegisterWriteFunction write_update_;
   std::function<void()> on_progress_;
   std::set<std::string> evicted_keys_;  // That the disk may still have.
   uint64_t stored_number_ = 0;

@@ -39,6 +39,14 @@ class ReplicatedLog final : public EventLog {
   bool has_caught_up() const override { return has_caught_up_; }
   bool is_verified() const override { return was_verified_ || has_caught_up_; }
 
+  // See LocalLog.
+  void write_registers(RegisterUpdate update, std::function<void(const Result<>&)> on_done) {
+    local_log_.write_registers(std::move(update), std::move(on_done));
+  }
+  void set_commit_handler(std::function<void()> handler) {
+    local_log_.set_commit_handler(std::move(handler));
+  }
+
   // The audit log: up to `max_count` events before `end` (default: the newest), newest first.
   void read_backward(EventOrder end, size_t max_count, LocalLog::EventPredicate predicate,
                      LocalLog::ReadCallback on_done) {

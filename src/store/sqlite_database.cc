@@ -10,16 +10,15 @@
 namespace bifrost {
 namespace {
 
-// With a rollback journal the database file holds every commit, and between commits another process
-// may read it for a backup. Releases up to 0.4.0 used a WAL, which needs no shared memory file
-// under the exclusive lock.
+// Under the exclusive lock, a WAL needs no shared memory file. Managers up to release 0.4.0 left
+// one.
 constexpr const char* kConnectionSettings = R"(
   PRAGMA locking_mode = EXCLUSIVE;
   PRAGMA synchronous = FULL;
   PRAGMA busy_timeout = 5000;
 )";
 // The next read releases the exclusive lock.
-constexpr const char* kJournalSettings = R"(
+constexpr const char* kRollbackJournalSettings = R"(
   PRAGMA journal_mode = TRUNCATE;
   PRAGMA locking_mode = NORMAL;
   PRAGMA user_version;
@@ -71,11 +70,13 @@ Result<uint64_t> SqliteDatabase::read_integer(const std::string& sql) {
 }
 
 // On a full disk the WAL stays in use, and the next write tries again.
-void SqliteDatabase::enable_rollback_journal() {
-  if (has_rollback_journal_) return;
-  const Result<> result = execute(kJournalSettings);
-  has_rollback_journal_ = result.has_value();
-  if (result) return;
+void SqliteDatabase::set_journal_mode() {
+  if (has_journal_mode_) return;
+  const Result<> result =
+      execute(journal_mode_ == JournalMode::kRollback ? kRollbackJournalSettings
+                                                      : "PRAGMA journal_mode = WAL");
+  has_journal_mode_ = result.has_value();
+  if (result || journal_mode_ != JournalMode::kRollback) return;
   record_warning("event_log_wal", fmt::format("the latest changes are only in {}-wal: {}",
                                               path_.native(), result.error().message));
 }

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/result.h"
+#include "store/sqlite_storage.h"
 
 namespace bifrost {
 
@@ -19,11 +20,13 @@ using SqliteStatement = std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_finalize
 
 class SqliteDatabase {
  public:
-  explicit SqliteDatabase(std::filesystem::path path) : path_(std::move(path)) {}
+  SqliteDatabase(std::filesystem::path path, JournalMode journal_mode)
+      : path_(std::move(path)), journal_mode_(journal_mode) {}
 
   // Creates a missing file.
   Result<> open_file();
-  void enable_rollback_journal();
+  // Call before each write. Has no effect after its first success.
+  void set_journal_mode();
   Result<> repair_indexes();
 
   Result<> execute(const char* sql);
@@ -37,10 +40,14 @@ class SqliteDatabase {
   Result<> check_status(int status, int expected_status = SQLITE_OK) const;
   bool has_table(const char* name);
   const std::filesystem::path& get_path() const { return path_; }
+  std::string get_journal_path() const {
+    return path_.native() + (journal_mode_ == JournalMode::kRollback ? "-journal" : "-wal");
+  }
 
  private:
   std::filesystem::path path_;
-  bool has_rollback_journal_ = false;
+  JournalMode journal_mode_;
+  bool has_journal_mode_ = false;
   std::unique_ptr<sqlite3, decltype(&sqlite3_close)> handle_{nullptr, sqlite3_close};
 };
 

@@ -53,8 +53,8 @@ constexpr const char* kCheckpointSchema = R"(
 
 class SqliteStorage final : public EventStorage {
  public:
-  SqliteStorage(std::filesystem::path path, const ArchiveOptions& options)
-      : database_(std::move(path)), events_(database_, options) {}
+  SqliteStorage(std::filesystem::path path, const ArchiveOptions& options, JournalMode journal_mode)
+      : database_(std::move(path), journal_mode), events_(database_, options) {}
 
   Result<> open() {
     BIFROST_TRY(database_.open_file());
@@ -64,28 +64,25 @@ class SqliteStorage final : public EventStorage {
                         "{} has format version {}; this release reads up to version {}",
                         database_.get_path().native(), version, kFormatVersion);
     }
-    database_.enable_rollback_journal();
+    database_.set_journal_mode();
     if (version == 0) BIFROST_TRY(database_.execute(kSchema));
     BIFROST_TRY(database_.repair_indexes());
     BIFROST_TRY(events_.open_table(version == kFormatVersion));
     // A process killed between a write and its sync leaves events that are readable but not
     // durable.
-    const std::string journal_path = database_.get_path().native() + "-journal";
+    const std::string journal_path = database_.get_journal_path();
     const FileDescriptor journal(::open(journal_path.c_str(), O_RDONLY | O_CLOEXEC));
     if (journal && fsync(journal.get()) != 0) return make_system_error("sync", journal_path);
     return sync_directory(database_.get_path().parent_path());
   }
 
-  Result<> write(std::span<const wire::Event> events) override {
-    return events_.write_events(events);
+  Result<> commit_changes(std::span<const wire::Event> events,
+                          const RegisterUpdate& registers) override {
+    return events_.write_events(events, [&] { return update_register_rows(database_, registers); });
   }
 
   Result<std::vector<wire::Register>> read_registers() override {
     return read_register_rows(database_);
-  }
-
-  Result<> write_registers(const RegisterUpdate& update) override {
-    return write_register_rows(database_, update);
   }
 
   Result<wire::LogCheckpoint> read_checkpoint() override {
@@ -157,8 +154,10 @@ class SqliteStorage final : public EventStorage {
 }  // namespace
 
 Result<std::unique_ptr<EventStorage>> open_sqlite_storage(const std::filesystem::path& path,
-                                                          const ArchiveOptions& options) {
-  auto storage = std::make_unique<SqliteStorage>(std::filesystem::absolute(path), options);
+                                                          const ArchiveOptions& options,
+                                                          JournalMode journal_mode) {
+  auto storage =
+      std::make_unique<SqliteStorage>(std::filesystem::absolute(path), options, journal_mode);
   BIFROST_TRY(storage->open());
   return storage;
 }

@@ -13,10 +13,18 @@ struct ArchiveOptions {
   size_t max_file_bytes = 1 << 20;
 };
 
+enum class JournalMode : uint8_t {
+  // The database file holds every commit, and another process may read it for a backup. A commit
+  // takes four syncs.
+  kRollback,
+  kExclusiveWal,  // One sync, but no other process can read the file.
+};
+
 // Opens or creates the database at `path`. Rebuilds corrupt indexes, and refuses a file that is
 // otherwise corrupt or has a newer format.
 // The archive is the directory of the same name with the extension `.archive`.
-Result<std::unique_ptr<EventStorage>> open_sqlite_storage(const std::filesystem::path& path,
-                                                          const ArchiveOptions& options = {});
+Result<std::unique_ptr<EventStorage>> open_sqlite_storage(
+    const std::filesystem::path& path, const ArchiveOptions& options = {},
+    JournalMode journal_mode = JournalMode::kRollback);
 
 }  // namespace bifrost

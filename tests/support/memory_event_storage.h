@@ -9,12 +9,16 @@ namespace bifrost {
 
 class MemoryEventStorage final : public EventStorage {
  public:
-  Result<> write(std::span<const wire::Event> events) override {
+  Result<> commit_changes(std::span<const wire::Event> events,
+                          const RegisterUpdate& update) override {
     if (is_full) return make_error(ErrorCode::kIo, "the disk is full");
     for (const wire::Event& event : events) {
       events_[get_event_order(event)] = event;
       if (event.logical_time() <= checkpoint_.logical_time()) checkpoint_.Clear();
     }
+    for (const std::string& key : update.erased_keys) registers.erase(key);
+    for (const wire::Register& entry : update.entries) registers[entry.key()] = entry;
+    if (!events.empty() || !update.is_empty()) ++transaction_count;
     return {};
   }
 
@@ -23,13 +27,6 @@ class MemoryEventStorage final : public EventStorage {
     entries.reserve(registers.size());
     for (const auto& [key, entry] : registers) entries.push_back(entry);
     return entries;
-  }
-
-  Result<> write_registers(const RegisterUpdate& update) override {
-    BIFROST_TRY(write({}));
-    for (const std::string& key : update.erased_keys) registers.erase(key);
-    for (const wire::Register& entry : update.entries) registers[entry.key()] = entry;
-    return {};
   }
 
   Result<wire::LogCheckpoint> read_checkpoint() override { return checkpoint_; }
@@ -69,6 +66,7 @@ class MemoryEventStorage final : public EventStorage {
   }
 
   bool is_full = false;
+  size_t transaction_count = 0;
   std::map<std::string, wire::Register> registers;
 
  private:

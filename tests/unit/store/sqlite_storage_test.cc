@@ -125,6 +125,22 @@ TEST_F(SqliteStorageTest, DatabaseFileOfOpenStorageHoldsEveryCommit) {
   EXPECT_THAT(logical_times_, ElementsAre(2, 3, 4));
 }
 
+TEST_F(SqliteStorageTest, WalKeepsEventsAndRegistersOfOneCommitThroughACrash) {
+  const auto storage = open_sqlite_storage(path_, {}, JournalMode::kExclusiveWal).value();
+  RegisterUpdate update;
+  update.entries.emplace_back().set_key("key");
+  ASSERT_TRUE(storage->commit_changes(std::vector{make_event(7, 2, 4, "fourth")}, update));
+  const TemporaryDirectory crashed;
+  std::filesystem::copy(directory_.get_path(), crashed.get_path());
+  ASSERT_TRUE(std::filesystem::exists(crashed.get_path() / "events.sqlite-wal"));
+  const auto reopened =
+      open_sqlite_storage(crashed.get_path() / "events.sqlite", {}, JournalMode::kExclusiveWal)
+          .value();
+  EXPECT_EQ(reopened->read_registers().value().at(0).key(), "key");
+  ASSERT_TRUE(reopened->scan_after(3, visitor_));
+  EXPECT_THAT(logical_times_, ElementsAre(4));
+}
+
 TEST_F(SqliteStorageTest, OpensWhileNoFileCanGrow) {
   write_to_wal("CREATE TABLE padding AS SELECT zeroblob(100000)");
   rlimit limit{};
