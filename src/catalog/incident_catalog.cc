@@ -46,6 +46,7 @@ RegisterWrite encode_incident_register(const wire::IncidentRegister& value, Vers
   if (value.has_close()) name = fmt::format("close {} {}", version.time_us, version.writer_id);
   if (value.has_covers_all_vectors()) name = "widening";
   if (value.has_is_refused()) name = "refusal";
+  if (value.has_is_closed_again()) name = "repeated close";
   if (value.has_leaves_aggregates()) name = "separation";
   if (value.has_retired()) name = fmt::format("retirement {}", value.retired().refusing_asn());
   return {fmt::format("{}{}/{}", kIncidentKeyPrefix, value.incident_id(), name),
@@ -65,6 +66,7 @@ const IncidentRecord* IncidentCatalog::apply_incident_register(const wire::Regis
   if (value.has_opening()) apply_opening(value.opening(), version, record);
   if (value.has_close()) apply_close(value.close(), version, record);
   if (value.covers_all_vectors()) record.widening_version = version;
+  if (value.is_closed_again()) record.repeated_close_time_us = version.time_us;
   record.is_refused |= value.is_refused();
   record.leaves_aggregates |= value.leaves_aggregates();
   record.is_retired |= value.has_retired();
@@ -103,6 +105,7 @@ void IncidentCatalog::apply_opening(const wire::IncidentRegister::Opening& openi
   record.opened_at = from_unix_ms(opening.unix_ms());
   record.settings_time_us =
       opened.has_succession() ? opened.succession().close_time_us() : version.time_us;
+  record.is_successor = opened.has_succession();
   record.parent_id = opened.parent_id();
   record.is_aggregate = opened.is_aggregate();
   if (opened.sole_member_asn() != 0) record.sole_member = Asn{opened.sole_member_asn()};

@@ -81,6 +81,8 @@ struct IncidentRecord {
   std::string parent_id;     // A release before 0.4.0 opened it for a vector of that incident.
   std::optional<Versioned<Closure>> closure;  // The earliest one.
   std::set<std::string> closed_merged_ids;
+  uint64_t repeated_close_time_us = 0;  // Of an operator's latest close after the first one.
+  bool is_successor = false;            // Its alert first joined a record that was closed.
 
   // The remaining fields come from the event log.
   // Of its closing events, which the local disk may still lack.
@@ -180,6 +182,10 @@ class IncidentCatalog {
   // Returns the open primaries whose alerts closes have all ended. The writer of such a close did
   // not know their identifiers.
   std::vector<const IncidentRecord*> find_ended_incidents() const;
+  // Returns the open primaries whose latest alerts all joined `closed`, up to `time_us`. Their
+  // senders know no other identifier.
+  std::vector<const IncidentRecord*> find_successors(const IncidentRecord& closed,
+                                                     uint64_t time_us) const;
   // True if no close has ended `alert`, although the record that it joined is closed.
   bool lacks_record(const TargetEntry& alert) const;
 
@@ -231,6 +237,7 @@ class IncidentCatalog {
   void assign_targets(Groups& groups) const;
   static void index_overlapping_records(Groups& groups);
   bool is_ended(const IncidentRecord& record) const;
+  bool is_ended_by_repeated_close(const TargetEntry& alert) const;
   bool is_in_effect(const TargetEntry& setting, const IncidentRecord& record) const;
 
   TargetTable target_table_;

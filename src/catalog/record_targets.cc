@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "catalog/incident_catalog.h"
+#include "common/protocol_limits.h"
 
 namespace bifrost {
 
@@ -17,7 +18,37 @@ const TargetEntry* IncidentCatalog::find_latest_alert(const IncidentRecord& reco
   return latest;
 }
 
+// As with a first close, an unknown alert within the clock skew may be the later command.
+bool IncidentCatalog::is_ended_by_repeated_close(const TargetEntry& alert) const {
+  const auto joined = records_.find(alert.value.alert().record_id());
+  if (joined == records_.end() || !joined->second.closure) return false;
+  const auto primary = records_.find(joined->second.closure->value.primary_id);
+  return primary != records_.end() &&
+         alert.version.time_us + kMaxClockSkew / 1us <= primary->second.repeated_close_time_us;
+}
+
+std::vector<const IncidentRecord*> IncidentCatalog::find_successors(const IncidentRecord& closed,
+                                                                    uint64_t time_us) const {
+  const auto succeeds_closed = [&](const IncidentRecord* record) {
+    const TargetEntry* alert = record->is_successor ? find_latest_alert(*record) : nullptr;
+    return alert != nullptr && alert->version.time_us <= time_us &&
+           find_primary(alert->value.alert().record_id()) == &closed;
+  };
+  std::vector<const IncidentRecord*> primaries = get_open_primaries();
+  std::erase_if(primaries, [&](const IncidentRecord* primary) {
+    if (!primary->is_successor && !primary->is_aggregate) return true;
+    std::vector<const IncidentRecord*> records = get_records(*primary);
+    std::erase_if(records, [](const IncidentRecord* record) { return record->is_aggregate; });
+    return records.empty() || !std::ranges::all_of(records, succeeds_closed);
+  });
+  return primaries;
+}
+
 bool IncidentCatalog::is_ended(const IncidentRecord& record) const {
+  if (const TargetEntry* alert = record.is_successor ? find_latest_alert(record) : nullptr;
+      alert != nullptr && is_ended_by_repeated_close(*alert)) {
+    return true;
+  }
   if (!target_table_.is_ended(record.filter, record.alert->version)) return false;
   const TargetEntry* alert = find_latest_alert(record);
   return alert == nullptr || target_table_.is_ended(alert->target.filter, alert->version);
@@ -44,7 +75,7 @@ bool IncidentCatalog::lacks_record(const TargetEntry& alert) const {
   const TrafficFilter& filter = alert.target.filter;
   const auto known = records_.find(alert.value.alert().incident_id());
   return (known == records_.end() || (!known->second.alert && !known->second.closure)) &&
-         !target_table_.is_ended(filter, alert.version) &&
+         !target_table_.is_ended(filter, alert.version) && !is_ended_by_repeated_close(alert) &&
          std::ranges::none_of(get_open_records(), [&](const IncidentRecord* record) {
            return !record->sole_member && record->covers_traffic(filter);
          });

@@ -15,6 +15,8 @@ constexpr size_t kMaxPendingAlerts = 4096;
 constexpr size_t kMaxQueuedAlertCount = 16'384;
 constexpr Duration kInferenceTimeout = 1s;
 constexpr Duration kIsolationTimeout = 3s;
+// Just above the time for which the event log and the registers wait for another node.
+constexpr Duration kStorageTimeout = 2500ms;
 
 Duration get_alert_age(const Clock& clock, const Alert& alert) {
   return alert.version ? clock.wall_now() - from_unix_ms(alert.version->time_us / 1000) : 0s;
@@ -174,18 +176,20 @@ void AlertHandler::join_incident(const PendingAlert& pending, const IncidentReco
 // An alert does not wait for a quorum read, so its version may be below that of an earlier close
 // with a wrong clock. The confirmation shows such a close.
 void AlertHandler::confirm_alert(const std::shared_ptr<PendingAlert>& pending, bool may_rewrite) {
-  store_.confirm_changes([this, pending, may_rewrite](Result<Durability> durability) {
-    const TargetEntry* close =
-        catalog_.get_target_table().find_covering_close(pending->alert.filter);
-    const bool is_misdated =
-        may_rewrite && durability && close != nullptr &&
-        close->version.time_us > pending->version.time_us + kMaxClockSkew / 1us &&
-        loop_.now() - pending->start_time < kMaxClockSkew;
-    if (is_misdated) lifecycle_.reconcile_records();
-    if (is_misdated && write_alert(*pending)) return confirm_alert(pending, false);
-    pending->durability = std::move(durability);
-    schedule_replies();
-  });
+  store_.confirm_changes(
+      [this, pending, may_rewrite](Result<Durability> durability) {
+        const TargetEntry* close =
+            catalog_.get_target_table().find_covering_close(pending->alert.filter);
+        const bool is_misdated =
+            may_rewrite && durability && close != nullptr &&
+            close->version.time_us > pending->version.time_us + kMaxClockSkew / 1us &&
+            loop_.now() - pending->start_time < kMaxClockSkew;
+        if (is_misdated) lifecycle_.reconcile_records();
+        if (is_misdated && write_alert(*pending)) return confirm_alert(pending, false);
+        pending->durability = std::move(durability);
+        schedule_replies();
+      },
+      kStorageTimeout);
 }
 
 void AlertHandler::schedule_replies() {
@@ -221,6 +225,7 @@ std::optional<Result<IncidentChange>> AlertHandler::build_reply(PendingAlert& pe
     });
     if (successor != records.end()) {
       pending.id = (*successor)->id;
+      record_answered_id(pending);
       pending.start_time = loop_.now();  // Its driver may have reached no node yet.
     }
   }
@@ -240,7 +245,9 @@ std::optional<Result<IncidentChange>> AlertHandler::build_reply(PendingAlert& pe
   }
   const Duration age = loop_.now() - pending.start_time;
   const bool is_isolated = context_.supervisor.is_isolated(pending.id);
-  if (!lifecycle_.is_opening_logged(incident.id) || (is_isolated && age < kIsolationTimeout) ||
+  const bool awaits_log = durability->copy_count > 0 && age < kStorageTimeout &&
+                          !lifecycle_.is_opening_logged(incident.id);
+  if (awaits_log || (is_isolated && age < kIsolationTimeout) ||
       ((incident.id != pending.id || incident.closure || age >= kIsolationTimeout) &&
        store_.is_catching_up())) {
     return std::nullopt;
@@ -262,6 +269,19 @@ std::optional<Result<IncidentChange>> AlertHandler::build_reply(PendingAlert& pe
   context_.supervisor.resume_incident(incident.id);
   return IncidentChange{std::move(view), pending.is_new, durability->copy_count,
                         durability->outcome};
+}
+
+// A later close of the identifier that the alert first joined must not end it.
+void AlertHandler::record_answered_id(const PendingAlert& pending) {
+  for (const TargetEntry* alert : catalog_.get_target_table().list_at(
+           RegisterKind::kAlert, pending.alert.filter.destination)) {
+    if (alert->version != pending.version || alert->target.filter != pending.alert.filter) continue;
+    wire::TargetRegister value = alert->value;
+    value.mutable_alert()->set_record_id(pending.id);
+    return store_.write_registers(
+        {.version = {pending.version.time_us, pending.version.writer_id + 1},
+         .writes = {encode_target_register(alert->target, std::move(value))}});
+  }
 }
 
 void AlertHandler::record_refusal(const std::string& id) {

@@ -50,6 +50,7 @@ class AlertHandler {
   void confirm_alert(const std::shared_ptr<PendingAlert>& pending, bool may_rewrite);
   // Absent while the reply must wait.
   std::optional<Result<IncidentChange>> build_reply(PendingAlert& pending);
+  void record_answered_id(const PendingAlert& pending);
   void record_refusal(const std::string& id);
 
   IncidentContext context_;

@@ -78,11 +78,7 @@ Result<> IncidentService::apply_close(const std::string& id, const std::string& 
                                       std::optional<Version> version, Duration silence) {
   BIFROST_ASSIGN(const IncidentRecord* incident, find_changeable_incident(id));
   if (incident->closure) {
-    lifecycle_.log_missing_close(*incident);
-    if (silence == 0s) return {};
-    store_.write_registers(
-        {.version = version ? *version : store_.create_version(),
-         .writes = {encode_timed_silence(*incident, to_unix_ms(loop_.wall_now()), silence / 1s)}});
+    repeat_close(*incident, actor, version ? *version : store_.create_version(), silence);
     return {};
   }
   if (version && version->time_us < find_latest_alert_time_us(catalog_, *incident))
@@ -90,6 +86,27 @@ Result<> IncidentService::apply_close(const std::string& id, const std::string& 
   lifecycle_.close_incident(*incident, actor, version ? *version : store_.create_version(),
                             silence);
   return {};
+}
+
+// A replica that lacked the first close may have answered alerts with the closed identifier.
+void IncidentService::repeat_close(const IncidentRecord& closed, const std::string& actor,
+                                   Version version, Duration silence) {
+  lifecycle_.log_missing_close(closed);
+  IncidentStore::Change change{.version = version};
+  if (silence > 0s) {
+    change.writes.push_back(
+        encode_timed_silence(closed, to_unix_ms(loop_.wall_now()), silence / 1s));
+  }
+  if (version > closed.closure->version || closed.closure->value.actor == kSystemActor) {
+    lifecycle_.reconcile_records();
+    for (const IncidentRecord* successor : catalog_.find_successors(closed, version.time_us))
+      lifecycle_.close_incident(*successor, actor, version, silence);
+    wire::IncidentRegister value;
+    value.set_incident_id(closed.id);
+    value.set_is_closed_again(true);
+    change.writes.push_back(encode_incident_register(value, version));
+  }
+  store_.write_registers(change);
 }
 
 void IncidentService::set_tolerated_rate(const std::string& id, PacketRate rate,

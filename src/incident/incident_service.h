@@ -71,6 +71,8 @@ class IncidentService {
                                                    std::optional<Version> version = {}) const;
   Result<> apply_close(const std::string& id, const std::string& actor,
                        std::optional<Version> version, Duration silence);
+  void repeat_close(const IncidentRecord& closed, const std::string& actor, Version version,
+                    Duration silence);
   Result<> apply_rate(const std::string& id, std::optional<PacketRate> rate,
                       const std::string& actor, std::optional<Version> version);
   Result<> validate_override(const IncidentRecord& incident, const LinkOverride& choice) const;

@@ -116,17 +116,29 @@ void IncidentStore::delete_target_register(const std::string& key) {
     delete_register(registers_, std::string(key), entry->version);
 }
 
-void IncidentStore::confirm_changes(std::function<void(Result<Durability>)> on_done) {
+void IncidentStore::confirm_changes(std::function<void(Result<Durability>)> on_done,
+                                    std::optional<Duration> timeout) {
   struct Replies {
+    std::function<void(Result<Durability>)> on_done;  // Null once it has run.
     std::optional<Result<int>> copy_count;
     std::optional<Result<WriteOutcome>> outcome;
+    Timer timer;
+
+    void report_durability() {
+      if (!on_done) return;
+      timer.cancel();
+      std::exchange(on_done, nullptr)(copy_count.value_or(0).map([&](int count) {
+        return Durability{count, outcome.value_or(WriteOutcome{}).value_or(WriteOutcome{})};
+      }));
+    }
   };
-  const auto replies = std::make_shared<Replies>();
-  const auto finish = [replies, on_done = std::move(on_done)] {
-    if (!replies->copy_count || !replies->outcome) return;
-    on_done(replies->copy_count->map([&](int copy_count) {
-      return Durability{copy_count, replies->outcome->value_or(WriteOutcome{})};
-    }));
+  const auto replies = std::make_shared<Replies>(std::move(on_done));
+  if (timeout) {
+    replies->timer =
+        loop_.schedule(*timeout, [&pending = *replies] { pending.report_durability(); });
+  }
+  const auto finish = [replies] {
+    if (replies->copy_count && replies->outcome) replies->report_durability();
   };
   log_.flush([replies, finish](Result<int> copy_count) {
     replies->copy_count = std::move(copy_count);

@@ -58,7 +58,9 @@ class IncidentStore {
   void append_snapshot(wire::IncidentEvent snapshot);
   void delete_target_register(const std::string& key);
   // Reports where the changes so far are stored. Fails if the local event log lacks one.
-  void confirm_changes(std::function<void(Result<Durability>)> on_done);
+  // After `timeout`, reports no copy for what a disk has not acknowledged.
+  void confirm_changes(std::function<void(Result<Durability>)> on_done,
+                       std::optional<Duration> timeout = {});
 
   // Call periodically. Bounds the registers of closed incidents.
   void delete_old_registers();

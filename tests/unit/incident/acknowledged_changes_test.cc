@@ -476,6 +476,113 @@ TEST_F(MissedCloseTest, UnconfirmedAlertGetsClosedIdentifierAndLaterASuccessor) 
   EXPECT_NE(id_, closed_id);
 }
 
+class ClosedIdentifierTest : public MissedCloseTest {
+ protected:
+  // Replica 1 answers an alert with the identifier that replica 0 has closed.
+  void SetUp() override {
+    start_partition();
+    add_flow(kFromC, 2000);
+    run_for(3s);
+    closed_id_ = id_;
+    close_version_ = create_version();
+    ASSERT_TRUE(close_identifier(0, close_version_));
+    run_for(1s);
+    ASSERT_EQ(submit_alert(make_alert(), 1)->incident.id, closed_id_);
+  }
+
+  Result<IncidentChange> close_identifier(int index, std::optional<Version> version = {}) {
+    return wait_for_change([&](const auto& on_done) {
+      get_service(index).close_incident(closed_id_, "test", on_done, version);
+    });
+  }
+
+  void expect_no_incident() {
+    run_for(5s);
+    for (const int index : {0, 1}) EXPECT_EQ(count_open_incidents(index), 0);
+    EXPECT_EQ(get_limited_links(), Names{});
+  }
+
+  std::string closed_id_;
+  Version close_version_;
+};
+
+TEST_F(ClosedIdentifierTest, LaterCloseEndsSuccessor) {
+  end_partition();
+  ASSERT_EQ(get_limited_links(), Names{"c-edge"});
+  ASSERT_TRUE(close_identifier(1));
+  EXPECT_EQ(get_view().closed_by, "test");
+  expect_no_incident();
+}
+
+TEST_F(ClosedIdentifierTest, LaterCloseEndsSuccessorThatItsReplicaLacks) {
+  run_for(10s);
+  ASSERT_EQ(get_limited_links(), Names{"c-edge"});
+  ASSERT_TRUE(close_identifier(0));
+  connect_replicas(true);
+  expect_no_incident();
+  restart_victim_managers();
+  expect_no_incident();
+}
+
+TEST_F(ClosedIdentifierTest, CopyOfFirstCloseKeepsSuccessor) {
+  end_partition();
+  ASSERT_TRUE(close_identifier(1, close_version_));
+  expect_limits_throughout({"c-edge"}, 5s);
+}
+
+TEST_F(ClosedIdentifierTest, LaterCloseKeepsAlertThatGotTheSuccessorsIdentifier) {
+  end_partition();
+  ASSERT_EQ(submit_alert(make_alert())->incident.id, id_);
+  run_for(3s);
+  ASSERT_TRUE(close_identifier(0));
+  expect_limits_throughout({"c-edge"}, 5s);
+}
+
+TEST_F(AcknowledgedChangeTest, RepeatedCloseKeepsAlertWhoseReplyNamedTheSuccessor) {
+  start_limited_flood();
+  partition_replicas();
+  ASSERT_TRUE(close_incident());
+  std::optional<Result<IncidentChange>> result;
+  get_service(1).submit_alert(make_alert(), [&](const auto& change) { result = change; });
+  connect_replicas(true);
+  run_for(5s);
+  ASSERT_NE(result.value()->incident.id, id_);
+  ASSERT_TRUE(close_incident());
+  run_for(3s);
+  EXPECT_TRUE(get_service().get_incident(result.value()->incident.id)->is_open());
+}
+
+TEST_F(AcknowledgedChangeTest, AlertIsAnsweredAsUnconfirmedWhileDisksStall) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  run_for(3s);
+  loop_.set_blocking_duration(20s);
+  std::optional<Result<IncidentChange>> result;
+  get_service().submit_alert(make_alert(), [&](const auto& change) { result = change; });
+  run_for(2600ms);
+  ASSERT_TRUE(result && *result);
+  EXPECT_FALSE(result.value()->outcome.is_confirmed());
+  EXPECT_EQ(result.value()->copy_count, 0);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+TEST_F(AcknowledgedChangeTest, AlertAndCloseEachTakeOneTransaction) {
+  start_alliance();
+  kill_manager('a', 1);
+  run_for(3s);
+  const size_t initial_count = get_disk(0).transaction_count;
+  open_incident();
+  EXPECT_EQ(get_disk(0).transaction_count, initial_count + 1);
+  ASSERT_TRUE(close_incident());
+  EXPECT_EQ(get_disk(0).transaction_count, initial_count + 2);
+}
+
+TEST_F(AcknowledgedChangeTest, CloseIsConfirmedOnceSlowDisksHaveIt) {
+  start_limited_flood();
+  loop_.set_blocking_duration(2500ms);
+  EXPECT_TRUE(close_incident().value().outcome.is_confirmed());
+}
+
 TEST_F(AcknowledgedChangeTest, ConfirmedAlertDuringPartitionGetsOpenIdentifier) {
   start_limited_flood();
   connect_replicas(false);
