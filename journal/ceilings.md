@@ -34,6 +34,17 @@ margin. That took it to under 1 ms.
 A raise waits 8 s, and a watch cancels it. It is stored at once, because a process that starts after a crash
 cannot tell what followed, and the higher ceiling is the safe one.
 
+## After an incident
+
+A watch lasts for 90 s after its last query, and froze the ceilings for as long. Clients that rose from 100 to 330 pps after a closed incident
+were named 30 s later, beside the next flood. A probe cannot take the end of the queries for the end of the flood: managers fail, and L4 holds across a close.
+
+| Option | Outcome |
+|---|---|
+| A watch of TCP lets the UDP ceilings rise, and the reverse | Kept. A second flood whose alert is over 8 s late raises its ceilings, as it does without the first incident |
+| The freeze ends 25 s after the last query, unless the last minute had a second above 0.6 ceilings | Chosen. With the 8 s of a raise, it covers the longest interval between rounds, 30 s. Clients that rise earlier stay unlearned for 90 s, because a flood during an outage looks the same |
+| The same for profiles | Failed: an earlier flood had raised the ceiling to 460 pps, so the profile learned a later one of 50 pps |
+
 ## Peaks
 
 The peak is compared with the ceiling, so it errs the other way: an estimate loses 4 standard errors, and

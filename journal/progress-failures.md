@@ -27,11 +27,27 @@ and other changes to labels and paths were made at the same time, so the counts 
 - The ceiling alone as the threshold: it can have learned the flood (1,866 pps on a link with 58 pps of clients).
 - Sampling every destination until a manager connects would cover a wiped disk too, but keeps other networks' headers.
 
-## What remains
-
-- Most remaining misses are verdicts: a profile or ceiling that learned a ramp or the flood's first seconds, a second vector
-  beside a labelled flood, and floods of 10 to 20 pps, which are under the ceiling's margin.
-- A probe that loses its disk while its managers are down keeps no samples.
-- Names are not stored. If all replicas restart after a limited flood has ended, too few samples remain to name it again.
-
 With all changes to release 0.4.0, the 276 schedules have 43 missed deadlines, 3 gaps and 1 late release.
+
+## The remaining 61
+
+A later list had 59 missed deadlines and 2 late releases. They were sorted with the debug log of each round's groups and verdicts, which
+was added for this. The last column has the listed seeds that pass with that correction, at their one timing.
+
+| Broken invariant | Failure | Correction | Seeds |
+|---|---|---|---|
+| A lease that the ingress confirmed names its link | The query ordered a limit, the driver was cut off before the answer, and the lease expired before it returned. The limit had left 1 to 5 samples a second | Members report the leases that expired in the last 60 s. The link's count must still show the flood, or L2 would forbid the name | `default` 240907802, 250900037, `focused` 251012281, `degraded` 230501526 |
+| A state that blocks observations cannot wait for one | A replica that had reached no node suspended its driver, and refused each retry until that driver reached a node | A suspended driver without contact polls its probes | `focused` 221000452 |
+| A rule does not choose the evidence for another link | A class rule downstream passed an entry's clients, so its handshakes completed at 8 times its ceiling | A dropped client retransmits. If most SYNs neither arrive nor repeat, the link gets the rate test | `clients` 250000035, `degraded` 230505516 |
+| The victim samples every way to the destination | The history had one direction, and the turns needed unequal counts | Both directions; turns whenever two unprobed links can cancel | `focused` 201004677, `irregular` 200807981 |
+| The history is judged like the present | Hidden answers needed 2 s between rounds, and an interval has one round | The time between its samples counts | `floods` 250103797 |
+| Only SYNs explain a rise of ACKs | A partial view exempted ACKs even without SYNs | It exempts them only while SYNs arrive | `early` 200603950 |
+| A round shows the clients that pass a limit | 512 samples had under 16 of a link's 13 pps, so the clients' count renewed the rule | The next round is large | `floods` 230107145 |
+
+An earlier attempt at the third row named a link above 4 times its clients with 3 failed handshakes. It fixed 2 of 6 seeds, and would have
+named a crowd that needs no retransmission. The present test subtracts what reaches the victim, twice, because an earlier rule may hide first SYNs.
+
+Six seeds miss a small entry whose flood the profile and its link's ceiling have learned. Letting a signature with only provisional matches condemn
+every link should name them, but was not played: it would also cut a service that is under 10 minutes old to 1 pps on its own link, once a flood copies it elsewhere.
+
+Each remaining seed has its cause in `tests/simulation/failed_schedules.json`.
