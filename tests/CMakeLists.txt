@@ -36,6 +36,8 @@ endforeach()
 target_link_libraries(http_test PRIVATE bifrost_rpc)
 target_link_libraries(incident_test PRIVATE bifrost_manager bifrost_probe bifrost_enforcer
                                             bifrost_api bifrost_lab)
+target_sources(flow_test PRIVATE unit/incident/incident_fixture.cc unit/incident/incident_traffic.cc)
+target_link_libraries(flow_test PRIVATE bifrost_manager bifrost_enforcer bifrost_lab)
 # misbehaving_member_test.cc counts the string comparisons.
 target_link_options(incident_test PRIVATE LINKER:--wrap=memcmp)
 target_link_libraries(evidence_test PRIVATE bifrost_digest)

@@ -71,18 +71,22 @@ FlowCollector::FlowCollector(EventLoop& loop, RosterHolder& roster, FlowCollecto
     : loop_(loop),
       roster_(roster),
       options_(std::move(options)),
-      receiver_(loop, options_.config,
-                {std::bind_front(&FlowCollector::add_link_record, this),
-                 std::bind_front(&FlowCollector::add_other_header, this)}),
+      receiver_(loop, {std::bind_front(&FlowCollector::add_link_record, this),
+                       std::bind_front(&FlowCollector::add_other_header, this)}),
       monitor_(loop, store_, options_.detector, options_.file_system) {
-  std::set<LinkId> links;
-  for (const ExporterConfig& exporter : options_.config.exporters | std::views::values)
-    std::ranges::copy(exporter.links | std::views::values, std::inserter(links, links.end()));
-  links_.assign(links.begin(), links.end());
-  if (links_.empty()) return;
+  set_config(options_.config);
   update_prefixes();
   roster.subscribe([this] { update_prefixes(); });
   tick_timer_ = loop_.schedule(FlowStore::kSliceDuration, [this] { run_tick(); });
+}
+
+void FlowCollector::set_config(const FlowConfig& config) {
+  receiver_.set_config(config);
+  for (const ExporterConfig& exporter : config.exporters | std::views::values) {
+    for (const LinkId& link : exporter.links | std::views::values) {
+      if (link_indexes_.try_emplace(link, links_.size()).second) links_.push_back(link);
+    }
+  }
 }
 
 void FlowCollector::update_prefixes() {
@@ -104,7 +108,7 @@ void FlowCollector::run_tick() {
 }
 
 void FlowCollector::add_link_record(const LinkId& link, const FlowRecord& record) {
-  const auto index = uint16_t(std::ranges::lower_bound(links_, link) - links_.begin());
+  const uint32_t index = link_indexes_.at(link);
   monitor_.record_sampling_rate(record.sampling_rate);
   if (const auto* header = std::get_if<SampledHeader>(&record.content)) {
     if (protected_prefixes_->contains(get_destination_key(header->input)))

@@ -24,6 +24,8 @@ class FlowCollector final : public FlowSource {
   // `roster` must not change after the collector is destroyed.
   FlowCollector(EventLoop& loop, RosterHolder& roster, FlowCollectorOptions options);
 
+  // The samples of a link that stays are kept.
+  void set_config(const FlowConfig& config);
   void add_datagram(const Endpoint& sender, ByteSpan datagram) {
     receiver_.add_datagram(sender, datagram);
   }
@@ -50,7 +52,8 @@ class FlowCollector final : public FlowSource {
   EventLoop& loop_;
   const RosterHolder& roster_;
   const FlowCollectorOptions options_;
-  std::vector<LinkId> links_;  // Sorted. FlowSample::link_index refers to it.
+  std::vector<LinkId> links_;  // All that were ever configured, by FlowSample::link_index.
+  std::map<LinkId, uint32_t> link_indexes_;
   std::shared_ptr<const PrefixIndex> protected_prefixes_;
   FlowStore store_{loop_.generate_random()};
   FlowReceiver receiver_;

@@ -42,8 +42,12 @@ void warn_about_header(const IpAddress& address, SkipReason reason) {
 
 }  // namespace
 
-FlowReceiver::FlowReceiver(const Clock& clock, const FlowConfig& config, Callbacks callbacks)
-    : clock_(clock), callbacks_(std::move(callbacks)), agents_(config.agents) {
+void FlowReceiver::set_config(const FlowConfig& config) {
+  agents_ = config.agents;
+  config_time_ = clock_.now();
+  link_exporters_.clear();
+  std::erase_if(exporters_,
+                [&](const auto& element) { return !config.exporters.contains(element.first); });
   for (const auto& [address, exporter_config] : config.exporters) {
     Exporter& exporter = exporters_[address];
     exporter.config = exporter_config;
@@ -146,7 +150,7 @@ std::string_view FlowReceiver::add_record(const IpAddress& address, Exporter& ex
 }
 
 void FlowReceiver::check_exporters() {
-  if (clock_.now() < start_time_ + kSilenceTimeout) return;
+  if (clock_.now() < config_time_ + kSilenceTimeout) return;
   std::vector<IpAddress> addresses;
   for (const auto& [address, exporter] : exporters_) {
     if (!exporter.config.links.empty() && !is_live(exporter)) addresses.push_back(address);

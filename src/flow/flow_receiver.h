@@ -35,8 +35,11 @@ class FlowReceiver {
     std::function<bool(const SampledHeader& header)> on_other_header;
   };
 
-  FlowReceiver(const Clock& clock, const FlowConfig& config, Callbacks callbacks);
+  FlowReceiver(const Clock& clock, Callbacks callbacks)
+      : clock_(clock), callbacks_(std::move(callbacks)) {}
 
+  // An exporter that stays keeps its templates.
+  void set_config(const FlowConfig& config);
   void add_datagram(const Endpoint& sender, ByteSpan datagram);
   // Updates the warning about silent exporters. Call periodically.
   void check_exporters();
@@ -70,8 +73,8 @@ class FlowReceiver {
 
   const Clock& clock_;
   const Callbacks callbacks_;
-  const std::vector<Prefix> agents_;
-  const TimePoint start_time_ = clock_.now();
+  std::vector<Prefix> agents_;
+  TimePoint config_time_;
   std::map<IpAddress, Exporter> exporters_;
   std::map<LinkId, const Exporter*> link_exporters_;
   std::vector<IpAddress> silent_addresses_;

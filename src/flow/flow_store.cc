@@ -57,7 +57,7 @@ FlowRecord::Content build_synthetic_header(const FlowSummary& flow, SamplingRand
 
 }  // namespace
 
-void FlowStore::add_header(const SampledHeader& header, uint16_t link_index, uint32_t sampling_rate,
+void FlowStore::add_header(const SampledHeader& header, uint32_t link_index, uint32_t sampling_rate,
                            TimePoint now) {
   add_sample({.sample = {header.input, now},
               .weight = float(sampling_rate),
@@ -66,7 +66,7 @@ void FlowStore::add_header(const SampledHeader& header, uint16_t link_index, uin
               .ttl = header.ttl});
 }
 
-void FlowStore::add_flow(const FlowSummary& flow, uint16_t link_index, uint32_t sampling_rate,
+void FlowStore::add_flow(const FlowSummary& flow, uint32_t link_index, uint32_t sampling_rate,
                          TimePoint now) {
   const double duration_s =
       to_seconds(std::clamp(flow.duration, kMinFlowDuration, kMaxFlowDuration));

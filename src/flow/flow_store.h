@@ -19,7 +19,7 @@ struct FlowSample {
   float weight = 1;  // The number of packets that it stands for.
   float packet_size = 0;
   float rank = 0;  // Uniform in (0, 1).
-  uint16_t link_index = 0;
+  uint32_t link_index = 0;
   uint8_t ttl = 0;
   bool is_synthetic = false;  // Built from a flow record. The fields that it lacks are random.
 
@@ -36,9 +36,9 @@ class FlowStore {
 
   explicit FlowStore(uint64_t seed) : random_(seed) {}
 
-  void add_header(const SampledHeader& header, uint16_t link_index, uint32_t sampling_rate,
+  void add_header(const SampledHeader& header, uint32_t link_index, uint32_t sampling_rate,
                   TimePoint now);
-  void add_flow(const FlowSummary& flow, uint16_t link_index, uint32_t sampling_rate,
+  void add_flow(const FlowSummary& flow, uint32_t link_index, uint32_t sampling_rate,
                 TimePoint now);
   void remove_samples_before(TimePoint time);
 

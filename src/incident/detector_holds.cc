@@ -296,6 +296,10 @@ bool DetectorHolds::forbids_record(const IncidentRecord& record) const {
 
 bool DetectorHolds::is_detector_connected(const std::string& name) const {
   return std::ranges::any_of(probes_.get_links(), [&](const Link& link) {
+    if (link.is_sampled && probes_.get_flow_source() != nullptr &&
+        (name.empty() || name == std::string(kDetectorActorPrefix) + kFlowDetectorName)) {
+      return probes_.get_flow_source()->is_receiving(link.id);
+    }
     if (!link.probe || (!name.empty() && name != kDetectorActorPrefix + link.id.value))
       return false;
     return std::ranges::any_of(list_probe_nodes(transport_.get_local_node().asn, {&link, 1}),

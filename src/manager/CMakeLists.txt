@@ -1,2 +1,2 @@
-bifrost_add_module(manager bifrost_capture bifrost_incident bifrost_lease bifrost_store
+bifrost_add_module(manager bifrost_flow bifrost_incident bifrost_lease bifrost_store
                    bifrost_trace PkgConfig::xxhash)

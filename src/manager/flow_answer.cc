@@ -8,7 +8,6 @@ namespace bifrost {
 void add_flow_links(const IncomingRequest& request, const ProbeClient& probes, const Roster& roster,
                     Asn local_asn, wire::QueryAnswer& answer) {
   const wire::Query& message = request.request->query();
-  if (probes.get_flow_source() == nullptr || !message.has_watch()) return;
   FlowQuery query{.filters = *decode_watched_filters(message.watch()),
                   .reference_time = request.reference.time,
                   .is_local = request.origin == local_asn};

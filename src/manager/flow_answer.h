@@ -7,8 +7,9 @@
 
 namespace bifrost {
 
-// `answer` must have its enforcement report. Another member gets the rates of its watch. It gets
-// headers only with `share_samples`, and only if no other member protects their destination.
+// Requires a watch, a flow source and the enforcement report of `answer`. Another member gets the
+// rates of its watch. It gets headers only with `share_samples`, and only if no other member
+// protects their destination.
 void add_flow_links(const IncomingRequest& request, const ProbeClient& probes, const Roster& roster,
                     Asn local_asn, wire::QueryAnswer& answer);
 

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "flow/flow_collector.h"
 #include "incident/incident_service.h"
 #include "lease/order_service.h"
 #include "manager/circuit_checker.h"
@@ -35,6 +36,9 @@ class Manager {
   // Loads the stored registers, and then the stored events. Call once, before the loop runs.
   Result<> start();
 
+  // Call at most once, before the loop runs. `file_system` may be null.
+  FlowCollector& start_flow_collector(FlowConfig config, DetectorOptions detector,
+                                      std::shared_ptr<FileSystem> file_system);
   // Offers the sFlow samples that are addressed to this member's prefixes to its incidents.
   void add_flow_samples(SampleSet samples);
 
@@ -56,6 +60,7 @@ class Manager {
   const ManagerEnvironment environment_;
   RegisterReplica registers_;
   ReplicatedLog log_;
+  std::optional<FlowCollector> flows_;
   ProbePool probes_;
   DelegationService delegation_;
   CircuitChecker circuit_checker_{delegation_};

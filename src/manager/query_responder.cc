@@ -309,6 +309,7 @@ void QueryResponder::send_answer(PendingQuery& query) const {
   query.silence_timer.cancel();
   if (query.get_message().has_watch()) {
     *query.answer.mutable_enforcement() = build_report(query.request);
+    if (report_flows_) report_flows_(query.request, query.answer);
   }
   wire::Answer answer;
   *answer.mutable_query() = std::move(query.answer);

@@ -19,9 +19,13 @@ class QueryResponder {
   // See LimitRequestHandler::place_limits().
   using LimitPlacer = std::function<bool(const IncomingRequest&, const Link&,
                                          const wire::LookupResponse&, std::function<void()>)>;
+  // See add_flow_links().
+  using FlowReporter = std::function<void(const IncomingRequest&, wire::QueryAnswer&)>;
 
   QueryResponder(EventLoop& loop, ProbePool& probes, EnforcementReporter report_enforcement,
                  LimitPlacer place_limits = nullptr);
+
+  void set_flow_reporter(FlowReporter reporter) { report_flows_ = std::move(reporter); }
 
   // A RequestHandler for wire::Request::kQuery.
   void handle_query(const IncomingRequest& request, ReplyFunction reply);
@@ -45,6 +49,7 @@ class QueryResponder {
   ProbePool& probes_;
   EnforcementReporter report_enforcement_;
   LimitPlacer place_limits_;
+  FlowReporter report_flows_;
   std::shared_ptr<const std::vector<Link>> links_;  // A copy, which pending queries keep alive.
   size_t probed_link_count_ = 0;
   std::vector<wire::ParallelLink> parallel_links_;

@@ -17,6 +17,9 @@ inline constexpr size_t kMaxFlowLinkCount = 512;       // Of one answer.
 inline constexpr size_t kMaxHeaderCountPerLink = 512;  // Of one FlowLinkResult.
 inline constexpr size_t kMaxHeaderCountPerAnswer = 4096;
 
+// In an alert, this stands where a probe's detector has the name of its link.
+inline constexpr const char* kFlowDetectorName = "flows";
+
 // Returns `filter` without the conditions on fields that a flow record lacks.
 inline TrafficFilter reduce_to_flow_fields(TrafficFilter filter) {
   filter.pattern.ttls.reset();

@@ -33,7 +33,7 @@ class ProbeClient {
   virtual void request_evidence(const LinkId& link, wire::EvidenceRequest request, Duration timeout,
                                 Callback<wire::EvidenceResponse> on_done) = 0;
 
-  // Answers for the links with Link::is_sampled. Null if the member has none.
+  // Answers for the links with Link::is_sampled. Null if the manager receives no flow export.
   FlowSource* get_flow_source() const { return flow_source_; }
   void set_flow_source(FlowSource* source) { flow_source_ = source; }
 

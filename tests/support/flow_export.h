@@ -20,19 +20,26 @@ inline std::string encode_integers(std::initializer_list<uint64_t> values, size_
   return bytes;
 }
 
-inline std::string encode_sflow(std::span<const PacketSpec> packets, uint32_t ifindex,
-                                uint32_t sampling_rate, uint32_t sequence_number = 0) {
-  std::string datagram = encode_integers({5, 1, 1, 0, sequence_number, 0, packets.size()}, 4);
-  for (const PacketSpec& packet : packets) {
-    std::string header = build_frame(packet).substr(0, 128);
+// Each header starts with that of IPv4.
+inline std::string encode_sflow_headers(std::span<const std::string> headers, uint32_t ifindex,
+                                        uint32_t sampling_rate, uint32_t sequence_number = 0) {
+  std::string datagram = encode_integers({5, 1, 1, 0, sequence_number, 0, headers.size()}, 4);
+  for (std::string header : headers) {
     const size_t size = header.size();
     header.resize((size + 3) / 4 * 4);
     datagram += encode_integers({1, 56 + header.size(), 0, ifindex, sampling_rate, 0, 0, ifindex, 0,
-                                 1, 1, 16 + header.size(), 1, size, 0, size},
+                                 1, 1, 16 + header.size(), 11, size, 0, size},
                                 4) +
                 header;
   }
   return datagram;
+}
+
+inline std::string encode_sflow(std::span<const PacketSpec> packets, uint32_t ifindex,
+                                uint32_t sampling_rate, uint32_t sequence_number = 0) {
+  std::vector<std::string> headers;
+  for (const PacketSpec& packet : packets) headers.push_back(build_frame(packet, LinkType::kRawIp));
+  return encode_sflow_headers(headers, ifindex, sampling_rate, sequence_number);
 }
 
 inline std::string encode_set(uint16_t id, const std::string& body) {

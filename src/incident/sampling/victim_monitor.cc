@@ -111,7 +111,8 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
         });
         if (outbound.failure_count > 0) failure_time_ = loop_.now();
         // A probe's samples are far denser, and have handshakes.
-        uses_flows_ = probes_.get_flow_source() != nullptr && !has_active_customer(outbound);
+        uses_flows_ = probes_.get_flow_source() != nullptr && !has_active_customer(outbound) &&
+                      std::ranges::any_of(probes_.get_links(), &Link::is_sampled);
         victim_links_.clear();
         for (const auto& [point, response] : outbound.responses) {
           if (has_traffic(response)) victim_links_.insert(point.first);

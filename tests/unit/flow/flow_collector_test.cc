@@ -158,6 +158,17 @@ TEST_F(FlowCollectorTest, SpreadsAFlowOverItsDurationAndDisclosesNoSyntheticHead
   EXPECT_EQ(collector_->count_samples(LinkId{"a"}, filter_, false), 0);
 }
 
+TEST_F(FlowCollectorTest, KeepsTheSamplesOfItsLinksWhenOneIsAdded) {
+  export_sflow({{2, 1e6}}, 2s);
+  FlowConfig config;
+  config.exporters[*parse_address(sender_.host)].links = {{2, LinkId{"b"}}, {4, LinkId{"aa"}}};
+  collector_->set_config(config);
+  EXPECT_NEAR(get_pps("b"), 1e6, 1.5e5);
+  EXPECT_FALSE(collector_->is_receiving(LinkId{"a"}));
+  export_sflow({{4, 2e6}}, 1s);
+  EXPECT_NEAR(get_pps("aa"), 2e6, 3e5);
+}
+
 TEST_F(FlowCollectorTest, GuessesNoSamplingRate) {
   const CounterWatcher records("flow_records_total", {{"outcome", "no_sampling_rate"}});
   send_flow(make_packet({}), 1000, 1s);

@@ -104,6 +104,7 @@ std::vector<Link> IncidentTest::build_links(char member) const {
   }
   for (Link& link : links) {
     link.enforcer_name = "0";
+    link.is_sampled = sampled_ends_.contains(link.id.value + '@' + member);
     if (!unprobed_ends_.contains(link.id.value + '@' + member)) link.probe.emplace();
   }
   return links;
@@ -131,6 +132,7 @@ void IncidentTest::start_manager(char member, int index) {
       ManagerEnvironment{process->loop, network_.get_transport(node),
                          process->roster.emplace(roster_), process->signer, disks_[node]},
       build_links(member), policies_[member]);
+  if (on_manager_start_) on_manager_start_(member, index);
   ASSERT_TRUE(process->manager->start());
   add_node(node);
 }
