@@ -90,8 +90,7 @@ Result<ManagerConfig> parse_manager_config(const TomlTable& root) {
   ManagerConfig config{.node = read_node_config(root, Role::kManager),
                        .roster = read_roster_config(root),
                        .api = read_api_config(root),
-                       .policy = read_policy(root.get_table("policy")),
-                       .prefixes = read_prefixes(root)};
+                       .policy = read_policy(root.get_table("policy"))};
   config.verdict_policy =
       root.get_optional("verdict_policy", parse_verdict_policy).value_or(config.verdict_policy);
   const Asn local_asn = config.node.id.asn;
@@ -114,6 +113,7 @@ Result<ManagerConfig> parse_manager_config(const TomlTable& root) {
   }
   config.sflow = read_sflow_config(root);
   config.webhook = read_webhook_config(root);
+  config.prefixes = read_prefixes(root, config.links);
   BIFROST_TRY(root.finish());
   return config;
 }

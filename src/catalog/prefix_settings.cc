@@ -45,7 +45,8 @@ PrefixSettings collect_prefix_settings(std::span<const PrefixSettings> entries,
       .capacity = find_setting(entries, destination, &PrefixSettings::capacity),
       .link_capacity = find_setting(entries, destination, &PrefixSettings::link_capacity),
       .mode = find_setting(entries, destination, &PrefixSettings::mode),
-      .verdict_policy = find_setting(entries, destination, &PrefixSettings::verdict_policy)};
+      .verdict_policy = find_setting(entries, destination, &PrefixSettings::verdict_policy),
+      .scrubber = find_setting(entries, destination, &PrefixSettings::scrubber)};
   int sources_length = -1;
   for (const PrefixSettings& entry : entries) {
     if (entry.prefix.contains(destination) &&
@@ -83,6 +84,13 @@ bool has_uniform_mode(std::span<const PrefixSettings> entries, const Prefix& des
                                        .value_or(wire::REQUESTER_MODE_AUTOMATIC);
   return std::ranges::all_of(entries, [&](const PrefixSettings& entry) {
     return !destination.contains(entry.prefix) || entry.mode.value_or(mode) == mode;
+  });
+}
+
+bool has_uniform_scrubber(std::span<const PrefixSettings> entries, const Prefix& destination) {
+  const auto scrubber = find_setting(entries, destination, &PrefixSettings::scrubber);
+  return std::ranges::all_of(entries, [&](const PrefixSettings& entry) {
+    return !destination.contains(entry.prefix) || !entry.scrubber || entry.scrubber == scrubber;
   });
 }
 

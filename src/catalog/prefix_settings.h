@@ -7,12 +7,21 @@
 
 #include "common/address.h"
 #include "common/bit_rate.h"
+#include "common/identifiers.h"
 #include "common/packet_rate.h"
 #include "proto/incident.pb.h"
 
 namespace bifrost {
 
 inline constexpr wire::VerdictPolicy kDefaultVerdictPolicy = wire::VERDICT_POLICY_STRICT;
+
+// The scrubber to which the member redirects a flooded destination. It has at least one capacity.
+struct ScrubberSettings {
+  LinkId link;
+  std::optional<PacketRate> packet_rate;
+  std::optional<BitRate> line_rate;  // Compare it with compute_line_rate().
+  bool operator==(const ScrubberSettings&) const = default;
+};
 
 struct PrefixSettings {
   Prefix prefix;
@@ -22,6 +31,7 @@ struct PrefixSettings {
   std::optional<BitRate> link_capacity;  // Compare it with compute_line_rate().
   std::optional<wire::RequesterMode> mode;
   std::optional<wire::VerdictPolicy> verdict_policy;
+  std::optional<ScrubberSettings> scrubber;
 };
 
 // Takes each setting from the longest entry that contains `destination` and sets it. A rule for
@@ -36,5 +46,8 @@ bool keeps_exempt_sources(std::span<const PrefixSettings> entries, const Prefix&
 
 // False if an entry inside `destination` has another mode than the entries around it.
 bool has_uniform_mode(std::span<const PrefixSettings> entries, const Prefix& destination);
+
+// Likewise for the scrubber.
+bool has_uniform_scrubber(std::span<const PrefixSettings> entries, const Prefix& destination);
 
 }  // namespace bifrost

@@ -35,10 +35,9 @@ IncidentDriver::IncidentDriver(const DriverEnvironment& environment, IncidentSet
       loop_(environment.loop),
       offered_samples_(offered_samples),
       callbacks_(std::move(callbacks)),
-      lease_controller_(loop_, environment.requester, [this] {
-        reconcile_limits();
-        callbacks_.on_findings();
-      }) {
+      lease_controller_(loop_, environment.requester, [this] { handle_order_outcome(); }),
+      redirects_(loop_, environment.requester, environment.local_asn,
+                 environment.probes.get_links(), settings_, [this] { handle_order_outcome(); }) {
   for (const Link& link : environment.probes.get_links())
     has_probes_ |= link.probe || link.is_sampled;
   update_settings(std::move(settings));
@@ -52,6 +51,7 @@ void IncidentDriver::inherit_findings(const wire::IncidentFindings& findings,
   flow_record_.inherit_findings(findings);
   scheduler_.record_plan(record_.has_named_entry(), true);
   for (const auto& lease : findings.limits()) lease_controller_.inherit_lease(lease, report_time);
+  redirects_.inherit_findings(findings, report_time);
   rounds_.inherit_state(findings, std::move(unreached));
   victim_.offered_pps = findings.delivered_pps();
   if (findings.is_pulsed()) first_pause_time_ = TimePoint::min();
@@ -67,6 +67,7 @@ void IncidentDriver::update_settings(IncidentSettings settings) {
       settings.filter != settings_.filter || settings.exempt_sources != settings_.exempt_sources;
   settings_ = std::move(settings);
   lease_controller_.apply_settings(settings_);
+  redirects_.apply_settings();
   capacity_.packet_rate = settings_.capacity;
   capacity_.line_rate = settings_.link_capacity;
   if (!has_new_scope) return;
@@ -104,6 +105,7 @@ wire::IncidentFindings IncidentDriver::get_findings() const {
   add_current_rates({settings_.filter, counts_, leases_, streams_.own, victim_, has_local_gap,
                      figures.flood_pps, now},
                     findings);
+  redirects_.add_to_findings(counts_, findings);
   findings.set_tolerated_pps(figures.tolerated_pps.value_or(
       kDefaultToleratedFraction * std::max(figures.flood_pps, findings.offered_pps())));
   if (profile_.completed_pps) findings.set_handshakes_per_s(*profile_.completed_pps);
@@ -327,6 +329,7 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
 // A member that decides by itself knows neither a close, the operator's choices nor an aggregate's
 // hosts.
 bool IncidentDriver::may_send_limit_request() const {
+  if (settings_.scrubber) return false;  // It would limit the whole flood.
   if (settings_.mode != wire::REQUESTER_MODE_AUTOMATIC || has_harmful_rule_) return false;
   if (!settings_.members.is_whole_alliance() || !settings_.legacy_vector_ids.empty()) return false;
   // It would also count the handshakes that a rule has made fail.
@@ -412,7 +415,13 @@ void IncidentDriver::handle_flow_evidence() {
   callbacks_.on_findings();
 }
 
+void IncidentDriver::handle_order_outcome() {
+  reconcile_limits();
+  callbacks_.on_findings();
+}
+
 void IncidentDriver::record_reports(const RoundOutcome& outcome) {
+  redirects_.record_reports(outcome);
   for (const auto& [asn, report] : outcome.reports) {
     lease_controller_.record_report(asn, report, outcome.query_time);
   }
@@ -462,23 +471,19 @@ bool IncidentDriver::reconcile_limits(const SampleStream* logged_stream) {
   }
   streams_.offered.adopt_handshakes(streams_.own);
   const FloodFigures figures = get_figures();
-  LimitPlan plan = plan_limits(
-      {settings_,
-       streams_.all,
-       counts_,
-       leases_,
-       figures,
-       now,
-       aggregate_scope_.list_narrowed_rules(),
-       capacity_,
-       {victim_.offered_pps, compute_line_rate({victim_.offered_pps}, {victim_.offered_bps}).bps},
-       {},
-       logged_stream});
-  if (plan.overload.cause != overload_.cause && plan.overload.cause != wire::OVERLOAD_CAUSE_NONE) {
-    spdlog::info("incident {}: the victim is at its capacity: {}", settings_.id,
-                 to_string(plan.overload.cause));
-  }
-  overload_ = plan.overload;
+  const PlanInput input{
+      settings_,
+      streams_.all,
+      counts_,
+      leases_,
+      figures,
+      now,
+      aggregate_scope_.list_narrowed_rules(),
+      capacity_,
+      {victim_.offered_pps, compute_line_rate({victim_.offered_pps}, {victim_.offered_bps}).bps},
+      {},
+      logged_stream};
+  LimitPlan plan = plan_limits(input);
   has_harmful_rule_ =
       std::ranges::count(plan.proposals | std::views::values, wire::PROPOSAL_REASON_HARMFUL,
                          &wire::IncidentFindings::Proposal::reason) > 0;
@@ -495,13 +500,20 @@ bool IncidentDriver::reconcile_limits(const SampleStream* logged_stream) {
     first_pause_time_ = std::min(first_pause_time_, now);
   }
   verdict_time_ = std::max(verdict_time_, plan.flood_time);
+  redirects_.update_plan(input, plan);
+  if (plan.overload.cause != overload_.cause && plan.overload.cause != wire::OVERLOAD_CAUSE_NONE) {
+    spdlog::info("incident {}: the victim is at its capacity: {}", settings_.id,
+                 to_string(plan.overload.cause));
+  }
+  overload_ = plan.overload;
   const bool has_new_name = record_.record_plan(settings_.id, plan, leases_);
   scheduler_.record_plan(record_.has_named_entry(), has_unexplained_flood);
   aggregate_scope_.remove_unneeded_limits(plan.limits, now);
   enclosing_rules_.remove_covered_limits(plan.limits);
   measure_overlaps(streams_.all, leases_, counts_, now, plan.limits);
-  if (!callbacks_.is_suspended())
-    lease_controller_.send_orders(plan.limits, !callbacks_.may_lack_close());
+  if (callbacks_.is_suspended()) return has_new_name;
+  redirects_.send_orders(!callbacks_.may_lack_close());
+  lease_controller_.send_orders(plan.limits, !callbacks_.may_lack_close());
   return has_new_name;
 }
 

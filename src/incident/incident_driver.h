@@ -10,6 +10,7 @@
 #include "incident/findings/flow_link_record.h"
 #include "incident/findings/incident_view.h"
 #include "incident/leasing/lease_controller.h"
+#include "incident/leasing/redirect_controller.h"
 #include "incident/planning/aggregate_scope.h"
 #include "incident/planning/enclosing_rules.h"
 #include "incident/sampling/header_confirmer.h"
@@ -82,6 +83,7 @@ class IncidentDriver {
   void handle_round_outcome(SampleStream& stream, const RoundOutcome& outcome);
   void handle_status_outcome(const RoundOutcome& outcome);
   void handle_flow_evidence();
+  void handle_order_outcome();
   void record_reports(const RoundOutcome& outcome);
   CountFinder make_count_finder() const;
   FloodFigures get_figures() const;
@@ -107,6 +109,7 @@ class IncidentDriver {
   RoundSender rounds_{loop_, environment_.requester, environment_.roster, environment_.local_asn};
   LeaseController lease_controller_;
   const LeaseSet& leases_ = lease_controller_.get_lease_set();
+  RedirectController redirects_;
   AggregateScope aggregate_scope_{settings_, counts_, leases_};
   EnclosingRules enclosing_rules_{settings_, counts_, leases_};
   EntryRecord record_;

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/prefix_settings.h"
 #include "common/bit_rate.h"
 #include "common/clock.h"
 #include "common/identifiers.h"
@@ -64,6 +65,10 @@ struct IncidentSettings {
   std::vector<Prefix> exempt_sources;    // Sorted, disjoint, and of the destination's family.
   wire::RequesterMode mode = wire::REQUESTER_MODE_AUTOMATIC;
   wire::VerdictPolicy verdict_policy = wire::VERDICT_POLICY_STRICT;
+  std::optional<ScrubberSettings> scrubber;
+  // What the other targets would send to the same scrubber without their limits.
+  PacketRate other_scrubbed_rate;
+  BitRate other_scrubbed_line_rate;
   MemberScope members;
   // True if this replica has a record with the id, whether open or closed.
   std::function<bool(const std::string& id)> is_known_id = [](const auto&) { return false; };

@@ -398,6 +398,23 @@ std::vector<Prefix> IncidentSupervisor::list_hosts(const IncidentRecord& target)
   return hosts;
 }
 
+// A target whose filter overlaps that of `target` counts the same packets.
+TrafficRate IncidentSupervisor::sum_scrubbed_rates(const IncidentRecord& target,
+                                                   const LinkId& link) const {
+  TrafficRate sum;
+  for (const IncidentRecord* other : catalog_.get_targets()) {
+    const IncidentReplica* replica = find_replica(other->id);
+    if (replica == nullptr) continue;
+    const wire::IncidentFindings::Redirect& redirect = replica->get_reported_findings().redirect();
+    const wire::LeaseStatus& status = redirect.lease().status();
+    if (status.limit().link() == link.value && has_rule(status.state()) &&
+        !intersects(other->filter, target.filter)) {
+      sum += {redirect.offered_pps(), redirect.offered_bps()};
+    }
+  }
+  return sum;
+}
+
 IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incident) const {
   PrefixSettings prefix = resolve_prefix_settings(prefix_settings_, incident.filter.destination);
   MemberScope members{incident.sole_member};
@@ -420,6 +437,8 @@ IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incide
     if (!record.parent_id.empty()) legacy_vector_ids.emplace(record.filter.vector, id);
   }
   ToleratedRates rates = catalog_.get_tolerated_rates(incident);
+  const TrafficRate scrubbed =
+      prefix.scrubber ? sum_scrubbed_rates(incident, prefix.scrubber->link) : TrafficRate{};
   return {.id = incident.id,
           .filter = incident.filter,
           .merged_ids = std::move(served_ids),
@@ -441,6 +460,9 @@ IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incide
           .exempt_sources = std::move(prefix.exempt_sources),
           .mode = prefix.mode.value_or(wire::REQUESTER_MODE_AUTOMATIC),
           .verdict_policy = prefix.verdict_policy.value_or(kDefaultVerdictPolicy),
+          .scrubber = std::move(prefix.scrubber),
+          .other_scrubbed_rate = {scrubbed.pps},
+          .other_scrubbed_line_rate = {scrubbed.line_bps},
           .members = std::move(members),
           .is_known_id = [this](const auto& id) { return catalog_.find_record(id) != nullptr; }};
 }

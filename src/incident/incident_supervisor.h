@@ -66,6 +66,8 @@ class IncidentSupervisor {
       const IncidentRecord& target) const;
   std::set<Asn> list_full_members(const IncidentRecord& target) const;
   std::vector<Prefix> list_hosts(const IncidentRecord& target) const;
+  // Of the other targets that are redirected to the scrubber at `link`.
+  TrafficRate sum_scrubbed_rates(const IncidentRecord& target, const LinkId& link) const;
   IncidentSettings build_settings(const IncidentRecord& incident) const;
   std::optional<TimePoint> find_latest_alert_time(const IncidentRecord& incident) const;
   DriverCallbacks build_callbacks(const std::string& id);

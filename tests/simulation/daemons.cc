@@ -57,7 +57,7 @@ Policy make_policy(const lab::Scenario& scenario, Asn asn) {
 std::vector<PrefixSettings> make_prefix_settings(const lab::NetworkSpec& network) {
   const std::string text = lab::format_toml_document({{"prefixes", network.prefix_settings}});
   const TomlTable root = parse_toml(text, "prefix_settings").value();
-  std::vector<PrefixSettings> entries = read_prefixes(root);
+  std::vector<PrefixSettings> entries = read_prefixes(root, {});
   if (const Result<> result = root.finish(); !result)
     throw std::invalid_argument(result.error().message);
   return entries;

@@ -126,6 +126,7 @@ TimePoint RoundScheduler::get_status_round_time() const {
 std::set<Asn> RoundScheduler::get_status_members() const {
   std::set<Asn> members;
   for (const auto& [key, lease] : leases_.get_leases()) members.insert(key.link.asn);
+  if (observations_.settings.scrubber) members.insert(environment_.local_asn);
   // A status query also shows when the member behind a boundary, or a victim's probe, recovers.
   if ((has_unexplained_flood_ || !victim_.is_complete) && !rounds_.get_unreached().empty()) {
     members.insert(environment_.local_asn);

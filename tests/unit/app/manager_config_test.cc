@@ -78,6 +78,26 @@ TEST(ManagerConfigTest, ResolvesModeAndVerdictPolicyByPrefix) {
   EXPECT_THAT(get_error_message(entry + "mode = 'auto'"), HasSubstr("automatic, manual, observe"));
 }
 
+TEST(ManagerConfigTest, ScrubberNeedsItsLinkAndACapacity) {
+  const auto format_settings = [](const char* link, const char* scrubber) {
+    return fmt::format(
+        "[[links]]\nid = 'dirty'\n{}\n"
+        "[[prefixes]]\nprefix = '198.18.0.0/24'\nscrubber = {{link = 'dirty'{}}}\n",
+        link, scrubber);
+  };
+  const char* link = "kind = 'scrubber'";
+  const auto config = parse_with_suffix(format_settings(link, ", capacity_bps = 2e9"));
+  EXPECT_EQ(resolve_prefix_settings(config.value().prefixes, *parse_prefix("198.18.0.1")).scrubber,
+            (ScrubberSettings{{"dirty"}, {}, BitRate{2e9}}));
+  // An aggregate for this prefix would end its hosts' redirects.
+  EXPECT_FALSE(has_uniform_scrubber(config->prefixes, *parse_prefix("198.18.0.0/23")));
+  EXPECT_THAT(get_error_message(format_settings(link, "")), HasSubstr("needs capacity_bps"));
+  for (const char* other : {"kind = 'scrubber'\nenforcer = ''", "kind = 'customer'"}) {
+    EXPECT_THAT(get_error_message(format_settings(other, ", capacity_pps = 1")),
+                HasSubstr("and an enforcer"));
+  }
+}
+
 TEST(ManagerConfigTest, EmptyExemptionListOverridesShorterPrefix) {
   const auto config = parse_with_suffix(
       "[[prefixes]]\nprefix = '198.18.0.0/24'\nnever_limit_sources = ['192.0.2.0/24']\n"
