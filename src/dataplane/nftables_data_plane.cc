@@ -67,6 +67,25 @@ void NftablesDataPlane::start_next_operations() {
   operations_.front().on_listing ? start_listing() : start_changes();
 }
 
+void NftablesDataPlane::set_links(std::map<LinkId, std::string> interfaces) {
+  reloaded_interfaces_ = std::move(interfaces);
+  if (are_rules_known_) on_change_({});  // Causes a listing.
+}
+
+// A link with another interface is handled like one whose interface was renamed.
+void NftablesDataPlane::adopt_reloaded_interfaces() {
+  if (!reloaded_interfaces_) return;
+  configured_interfaces_ = *std::exchange(reloaded_interfaces_, std::nullopt);
+  const auto is_removed = [&](const auto& entry) {
+    return !configured_interfaces_.contains(entry.first);
+  };
+  std::erase_if(config_.interfaces, is_removed);
+  std::erase_if(config_.child_interfaces, is_removed);
+  std::erase_if(config_.ingress_devices, is_removed);
+  std::erase_if(interfaces_, is_removed);
+  config_.interfaces.insert(configured_interfaces_.begin(), configured_interfaces_.end());
+}
+
 // Returns true if the link's ingress devices have changed.
 bool NftablesDataPlane::select_inbound_hook(const LinkId& link, const RoutedInterface& interface,
                                             const InterfaceStack& stack,
@@ -160,6 +179,7 @@ Result<> NftablesDataPlane::check_interface(const LinkId& link) const {
 void NftablesDataPlane::start_listing() {
   const auto listing = std::make_shared<Result<NftablesListing>>();
   const std::vector<std::string> previous_warnings = list_warnings();
+  adopt_reloaded_interfaces();
   stale_links_.merge(resolve_interfaces());
   // The listing that ends an outage is reported anyway.
   const bool have_warnings_changed = are_rules_known_ && list_warnings() != previous_warnings;

@@ -31,8 +31,10 @@ class NftablesDataPlane final : public DataPlane {
   std::vector<std::string> list_warnings() const override;
   std::string describe_bypass(const RuleMatch& match) const override;
   std::optional<std::vector<LinkId>> list_links() const override {
-    return list_link_ids(config_.interfaces);
+    return list_link_ids(reloaded_interfaces_.value_or(configured_interfaces_));
   }
+  // Keeps the rules of the links whose interfaces are unchanged.
+  void set_links(std::map<LinkId, std::string> interfaces);
   void set_rule(const Rule& rule, Callback on_done) override;
   void remove_rule(const RuleMatch& match, Callback on_done) override;
   void list_rules(ListCallback on_done) override;
@@ -53,6 +55,7 @@ class NftablesDataPlane final : public DataPlane {
   bool select_inbound_hook(const LinkId& link, const RoutedInterface& interface,
                            const InterfaceStack& stack,
                            const std::set<std::string>& flowtable_interfaces);
+  void adopt_reloaded_interfaces();
   std::set<LinkDirection> resolve_interfaces();
   Result<> check_interface(const LinkId& link) const;
   void start_listing();
@@ -65,6 +68,7 @@ class NftablesDataPlane final : public DataPlane {
 
   EventLoop& loop_;
   std::map<LinkId, std::string> configured_interfaces_;
+  std::optional<std::map<LinkId, std::string>> reloaded_interfaces_;  // Until the next listing.
   NftablesConfig config_;  // With the primary names of the interfaces, as of the last listing.
   NftablesRunner run_script_;
   AvailabilityHandler on_change_;

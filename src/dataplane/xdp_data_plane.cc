@@ -33,6 +33,17 @@ void XdpDataPlane::connect_limiter() {
       [this](const Result<>& result) { result ? on_change_({}) : handle_outage(result.error()); });
 }
 
+void XdpDataPlane::set_links(std::map<LinkId, XdpLink> links) {
+  link_ids_ = list_link_ids(links);
+  run_operation(
+      [this, links = std::move(links)]() -> Result<> {
+        config_.links = links;
+        if (!limiter_) return make_error(ErrorCode::kUnavailable, "the programs are not loaded");
+        return limiter_->set_links(links).and_then([&] { return limiter_->attach_links(); });
+      },
+      [this](const Result<>& result) { result ? on_change_({}) : handle_outage(result.error()); });
+}
+
 void XdpDataPlane::set_rule(const Rule& rule, Callback on_done) {
   run_operation([this, rule] { return limiter_->set_rule(rule); }, std::move(on_done));
 }

@@ -13,14 +13,15 @@ namespace bifrost {
 
 class XdpDataPlane final : public DataPlane {
  public:
-  XdpDataPlane(EventLoop& loop, XdpConfig config) : loop_(loop), config_(std::move(config)) {}
+  XdpDataPlane(EventLoop& loop, XdpConfig config)
+      : loop_(loop), config_(std::move(config)), link_ids_(list_link_ids(config_.links)) {}
 
   DataPlaneTraits get_traits() const override;
   void start(AvailabilityHandler on_change) override;
   std::vector<std::string> list_warnings() const override { return warnings_; }
-  std::optional<std::vector<LinkId>> list_links() const override {
-    return list_link_ids(config_.links);
-  }
+  std::optional<std::vector<LinkId>> list_links() const override { return link_ids_; }
+  // Keeps the rules of the links whose interfaces and VLANs are unchanged.
+  void set_links(std::map<LinkId, XdpLink> links);
   void set_rule(const Rule& rule, Callback on_done) override;
   void remove_rule(const RuleMatch& match, Callback on_done) override;
   void list_rules(ListCallback on_done) override;
@@ -33,7 +34,8 @@ class XdpDataPlane final : public DataPlane {
   void handle_outage(const Error& cause);
 
   EventLoop& loop_;
-  const XdpConfig config_;
+  XdpConfig config_;  // Its links are used only on the background thread.
+  std::vector<LinkId> link_ids_;
   AvailabilityHandler on_change_;
   std::unique_ptr<XdpLimiter> limiter_;  // Used only on the background thread.
   std::vector<std::string> warnings_;

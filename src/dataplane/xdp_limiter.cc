@@ -64,6 +64,20 @@ Result<uint32_t> XdpLimiter::attach_link(const LinkId& id, Direction direction) 
                     result.error().message);
 }
 
+Result<> XdpLimiter::set_links(const std::map<LinkId, XdpLink>& links) {
+  const std::map<LinkId, XdpLink> previous_links = std::exchange(config_.links, links);
+  std::erase_if(link_errors_, [&](const auto& entry) { return !links.contains(entry.first); });
+  std::vector<RuleMatch> stale_matches;
+  for (const auto& [match, entry] : table_->get_entries()) {
+    if (!links.contains(match.link) || !previous_links.contains(match.link) ||
+        links.at(match.link).vlan_id != previous_links.at(match.link).vlan_id) {
+      stale_matches.push_back(match);
+    }
+  }
+  for (const RuleMatch& match : stale_matches) BIFROST_TRY(remove_rule(match));
+  return {};
+}
+
 Result<> XdpLimiter::attach_links() {
   Result<> outcome;
   bool has_attached_link = false;

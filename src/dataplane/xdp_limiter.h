@@ -27,6 +27,10 @@ class XdpLimiter {
   // Describes the links that the last call could not attach, and those that allow no outbound rule.
   std::vector<std::string> list_warnings() const;
 
+  // Removes the rules of each link that `links` lacks or gives another VLAN. The next listing
+  // removes those of another interface.
+  Result<> set_links(const std::map<LinkId, XdpLink>& links);
+
  private:
   Result<> restore_rule(const Rule& rule, uint32_t slot);
   BpfHook get_hook(Direction direction) const;

@@ -81,6 +81,17 @@ void EnforcerService::attach_counter_storage(const wire::StoredDropCounters& sto
   synchronizer_.attach_counter_storage(stored, std::move(store));
 }
 
+void EnforcerService::set_links(std::optional<std::vector<LinkId>> links) {
+  if (std::exchange(links_, std::move(links)) == links_ || !links_) return;
+  for (const std::string& lease_id : table_.list_lease_ids()) {
+    const LinkId link = table_.find_lease(lease_id)->match.link;
+    if (std::ranges::count(*links_, link) > 0) continue;
+    table_.terminate_lease(lease_id, fmt::format("the enforcer no longer has link {}", link));
+  }
+  for (auto& [node, manager] : managers_) manager.needs_whole_table = true;
+  process_changes();
+}
+
 void EnforcerService::handle_request(const NodeId& sender, const wire::EnforcerRequest& request) {
   const TimePoint now = loop_.now();
   expire_leases(now);

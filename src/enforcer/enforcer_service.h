@@ -42,6 +42,9 @@ class EnforcerService {
   // Fails while the data plane is unavailable.
   Result<> check_health() const { return synchronizer_.get_readiness(); }
 
+  // Takes the result of DataPlane::list_links() after a reload, and ends the other links' leases.
+  void set_links(std::optional<std::vector<LinkId>> links);
+
  private:
   struct Manager {
     bool needs_whole_table = true;

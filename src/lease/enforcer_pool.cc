@@ -1,6 +1,7 @@
 #include "lease/enforcer_pool.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/protocol_limits.h"
 #include "lease/collect_results.h"
@@ -22,8 +23,9 @@ std::string describe_missing_link(const Link& link, const wire::EnforcerStatus& 
   const char* setting = link.is_scrubber()        ? "redirects"
                         : status.is_router_wide() ? "scopes"
                                                   : "links";
-  return fmt::format("link {} cannot be {}; add it to dataplane.{} and restart the enforcer",
-                     link.id, link.is_scrubber() ? "redirected to" : "limited", setting);
+  return fmt::format("link {} cannot be {}; add it to dataplane.{} and {} the enforcer", link.id,
+                     link.is_scrubber() ? "redirected to" : "limited", setting,
+                     status.is_router_wide() || link.is_scrubber() ? "restart" : "reload");
 }
 
 }  // namespace
@@ -37,9 +39,7 @@ EnforcerPool::EnforcerPool(EventLoop& loop, Transport& transport, const std::vec
       links_(links),
       callbacks_(std::move(callbacks)),
       first_command_id_(loop.generate_random()) {
-  for (const Link& link : links_) {
-    if (!link.enforcer_name.empty()) find_or_add_enforcer(link.enforcer_name).has_links = true;
-  }
+  update_links();
   const auto find_node = [this](const NodeId& node) -> Enforcer* {
     const auto entry = enforcers_.find(node.name);
     return entry != enforcers_.end() && entry->second.node == node ? &entry->second : nullptr;
@@ -72,9 +72,9 @@ EnforcerPool::Enforcer& EnforcerPool::find_or_add_enforcer(const std::string& na
 }
 
 bool EnforcerPool::is_required(const Enforcer& enforcer) const {
-  return enforcer.has_links || std::ranges::any_of(enforcer.leases, [&](const auto& entry) {
-           return holds_live_lease(enforcer, entry.first);
-         });
+  return !enforcer.links.empty() || std::ranges::any_of(enforcer.leases, [&](const auto& entry) {
+    return holds_live_lease(enforcer, entry.first);
+  });
 }
 
 bool EnforcerPool::holds_live_lease(const Enforcer& enforcer, const std::string& lease_id) const {
@@ -99,6 +99,32 @@ void EnforcerPool::begin_whole_table(Enforcer& enforcer, const wire::EnforcerSta
   for (const auto& [lease_id, count] : status.final_drop_counts()) {
     enforcer.final_drop_counts.set_count(lease_id, count);
   }
+  enforcer.link_status = status;
+  enforcer.link_status.clear_leases();
+  enforcer.link_status.clear_decisions();
+  enforcer.link_status.clear_final_drop_counts();
+  compare_links(enforcer);
+}
+
+void EnforcerPool::update_links() {
+  for (const Link& link : links_) {
+    if (!link.enforcer_name.empty()) find_or_add_enforcer(link.enforcer_name);
+  }
+  for (auto& [name, enforcer] : enforcers_) {
+    const std::set<LinkId> previous_links = std::exchange(enforcer.links, list_links(enforcer));
+    for (LeaseCopy& copy : enforcer.leases | std::views::values) {
+      copy.has_link_moved = !enforcer.links.contains(copy.lease.match.link);
+    }
+    if (!enforcer.has_sent_whole_table) continue;
+    compare_links(enforcer);
+    if (enforcer.view.is_connected && enforcer.links != previous_links) {
+      enforcer.channel->send_all_decisions();  // That request lists the links.
+    }
+  }
+}
+
+void EnforcerPool::compare_links(Enforcer& enforcer) {
+  const wire::EnforcerStatus& status = enforcer.link_status;
   LinkGroups scopes;
   for (const wire::EnforcerStatus::LinkList& scope : status.scopes()) {
     std::set<LinkId>& links = scopes.emplace_back();
@@ -107,12 +133,16 @@ void EnforcerPool::begin_whole_table(Enforcer& enforcer, const wire::EnforcerSta
   decisions_.set_router_links(
       enforcer.node.name,
       status.is_router_wide() ? partition_links(list_links(enforcer), scopes) : LinkGroups());
+  std::erase_if(enforcer.view.warnings, [&](const std::string& warning) {
+    return std::ranges::count(enforcer.missing_link_warnings, warning) > 0;
+  });
   enforcer.missing_link_warnings.clear();
   for (const Link& link : links_) {
     if (link.enforcer_name != enforcer.node.name) continue;
     if (const std::string warning = describe_missing_link(link, status); !warning.empty())
       enforcer.missing_link_warnings.push_back(warning);
   }
+  std::ranges::copy(enforcer.missing_link_warnings, std::back_inserter(enforcer.view.warnings));
 }
 
 void EnforcerPool::complete_status(const Enforcer& enforcer, TimePoint expiry,
@@ -231,7 +261,7 @@ void EnforcerPool::handle_disconnection(Enforcer& enforcer) {
   enforcer.view.is_data_plane_ready = false;
   enforcer.view.warnings.clear();
   enforcer.final_drop_counts = {};
-  if (!enforcer.has_links) enforcer.leases.clear();
+  if (enforcer.links.empty()) enforcer.leases.clear();
   enforcer.channel->handle_disconnection();
 }
 

@@ -43,6 +43,9 @@ class EnforcerPool {
   EnforcerPool(EventLoop& loop, Transport& transport, const std::vector<Link>& links,
                Callbacks callbacks);
 
+  // Call after the constructor's `links` have changed.
+  void update_links();
+
   // `on_done` runs once; during the call if the enforcer is not connected.
   void send_command(const std::string& enforcer_name, wire::LeaseCommand command,
                     CommandCallback on_done);
@@ -113,8 +116,9 @@ class EnforcerPool {
     std::unique_ptr<EnforcerChannel> channel;
     FinalDropCounts final_drop_counts;  // Of the current connection.
     std::vector<std::string> missing_link_warnings;
-    bool has_links = false;
-    bool has_sent_whole_table = false;         // At least once since this process started.
+    std::set<LinkId> links;
+    wire::EnforcerStatus link_status;   // The latest whole table, without leases and decisions.
+    bool has_sent_whole_table = false;  // At least once since this process started.
     bool has_sent_complete_decisions = false;  // At least once since this process started.
     Timer history_timer;
   };
@@ -126,6 +130,8 @@ class EnforcerPool {
   bool holds_live_lease(const Enforcer& enforcer, const std::string& lease_id) const;
   // True if the lease's link has moved to another enforcer, which holds the lease too.
   bool is_superseded(const LeaseCopy& copy) const;
+  // Compares the configured links with those that the enforcer has reported.
+  void compare_links(Enforcer& enforcer);
   void begin_whole_table(Enforcer& enforcer, const wire::EnforcerStatus& status);
   static void complete_status(const Enforcer& enforcer, TimePoint expiry,
                               wire::LeaseStatus& status);

@@ -369,6 +369,11 @@ void OrderService::set_policy(Policy policy) {
   terminate_forbidden_leases();
 }
 
+void OrderService::update_links() {
+  enforcers_->update_links();
+  terminate_forbidden_leases();
+}
+
 void OrderService::terminate_forbidden_leases() {
   apply_policy(*enforcers_, *roster_.get(), links_, policy_, replaced_policies_);
   const auto has_listed_leases = [](const EnforcerView& enforcer) {

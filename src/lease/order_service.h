@@ -61,6 +61,8 @@ class OrderService {
 
   // For a reload. The mode automatic applies from a lease's next renewal.
   void set_policy(Policy policy);
+  // Call after probes.get_links() has changed. Ends the leases of removed links.
+  void update_links();
 
  private:
   void process_waiting_orders(TimePoint deadline);

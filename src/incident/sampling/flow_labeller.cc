@@ -147,8 +147,9 @@ void FlowLabeller::set_reports(Reports reports, std::set<LinkId> victim_links) {
 }
 
 FlowOrigin FlowLabeller::get_origin(const LinkId& link, Direction direction) const {
+  const auto entry = std::ranges::find(probes_.get_links(), link, &Link::id);
   const bool is_customer =
-      std::ranges::find(probes_.get_links(), link, &Link::id)->kind == wire::LINK_KIND_CUSTOMER;
+      entry != probes_.get_links().end() && entry->kind == wire::LINK_KIND_CUSTOMER;
   if (direction == wire::DIRECTION_OUT)
     return is_customer ? FlowOrigin::kDelivered : FlowOrigin::kDeparted;
   if (victim_links_.contains(link)) return FlowOrigin::kVictim;
