@@ -162,11 +162,13 @@ double bound_transit_pps(const EvidenceWindow& window, const LinkCounts& counts,
   const MemberObservation* member = window.get_rounds().back().result->find_member(key.link.asn);
   if (member == nullptr || !member->unprobed_peers.empty()) return INFINITY;
   double transit_pps = 0;
-  for (const LinkObservation& link : member->links) {
-    if (!link.is_inbound() && limits.contains({link.link, key.rule})) continue;
-    const std::optional<LinkCount> count = counts.find_count(link.link, key.rule, now);
+  // The counts also have the links that were idle in the latest round of samples.
+  for (const DirectedLink& link : counts.list_links(key.link.asn)) {
+    const bool is_inbound = link.direction == wire::DIRECTION_IN;
+    if (!is_inbound && limits.contains({link, key.rule})) continue;
+    const std::optional<LinkCount> count = counts.find_count(link, key.rule, now);
     if (!count) return INFINITY;
-    transit_pps += (link.is_inbound() ? kMaxCountRatio : -1) * count->offered_pps;
+    transit_pps += (is_inbound ? kMaxCountRatio : -1) * count->offered_pps;
   }
   return std::max(0.0, transit_pps);
 }

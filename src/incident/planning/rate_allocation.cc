@@ -67,6 +67,23 @@ double bound_received_pps(const PlanInput& input, const LimitKey& key, const Lin
   return received_pps;
 }
 
+// Returns the rate of a wider rule on the link that receives all packets of `key` and no clients,
+// or 0. That rule alone bounds what passes, and it passes its rate only if this one leaves it
+// enough.
+double find_enclosing_rate_pps(const PlanInput& input, const LimitKey& key) {
+  constexpr double kMinEnclosedFraction = 0.99;
+  const TrackedLease* lease = input.leases.find_counted_lease(key);
+  if (lease == nullptr || !input.leases.applies_all_rules(key.link)) return 0;
+  for (const auto& [other, fraction] : lease->overlaps) {
+    const TrackedLease* wider = input.leases.find_enforced_lease(other);
+    if (other.link == key.link && fraction >= kMinEnclosedFraction && wider != nullptr &&
+        wider->legitimate_loss == 0) {
+      return wider->requested.rate_pps();
+    }
+  }
+  return 0;
+}
+
 }  // namespace
 
 FloodFigures get_rule_figures(const PlanInput& input, const DirectedLink& link,
@@ -135,6 +152,10 @@ DesiredLimit build_limit(const PlanInput& input, const LimitKey& key,
         desired.flood_pps / std::max({input.figures.flood_pps, desired.flood_pps, kMinFloodPps});
     desired.limit.set_rate_pps(
         std::max(desired.limit.rate_pps(), std::ceil(link_fraction * min_rate->pps)));
+  }
+  if (input.figures.tolerated_pps) {
+    desired.limit.set_rate_pps(
+        std::max(desired.limit.rate_pps(), find_enclosing_rate_pps(input, key)));
   }
   if (has_transit(key.link, assessment.placement) ||
       assessment.placement == wire::PLACEMENT_REENTRY) {

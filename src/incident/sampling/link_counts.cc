@@ -251,6 +251,13 @@ std::optional<double> LinkCounts::find_ceiling(const DirectedLink& link,
   return ceiling == ceilings->second.end() ? std::nullopt : std::optional(ceiling->second);
 }
 
+std::vector<DirectedLink> LinkCounts::list_links(Asn asn) const {
+  const auto member = members_.find(asn);
+  if (member == members_.end()) return {};
+  const auto links = std::views::keys(member->second.links);
+  return {links.begin(), links.end()};
+}
+
 std::vector<std::pair<DirectedLink, TrafficFilter>> LinkCounts::list_rules() const {
   std::vector<std::pair<DirectedLink, TrafficFilter>> rules;
   for (const auto& [asn, member] : members_) {

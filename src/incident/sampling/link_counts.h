@@ -33,6 +33,8 @@ class LinkCounts {
   // The latest one that the link reported for the destination and vector of `filter`. A ceiling
   // does not change during an incident, so it outlasts a missing count.
   std::optional<double> find_ceiling(const DirectedLink& link, const TrafficFilter& filter) const;
+  // The links of `asn` that have had traffic, by its latest answer.
+  std::vector<DirectedLink> list_links(Asn asn) const;
   // The rules that any of the requester's incidents has in force, with their links.
   std::vector<std::pair<DirectedLink, TrafficFilter>> list_rules() const;
   // The part of the clients' ACKs that those rules pass on `link`.

@@ -1,6 +1,4 @@
 // Several leases match the same packets: on consecutive links, or with overlapping vectors.
-#include <gtest/gtest-spi.h>
-
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -237,8 +235,8 @@ TEST_F(OverlappingLimitsTest, OutboundLimitLosesShareOfReroutedFlood) {
   run_for(10s);
   ASSERT_EQ(get_limited_links(), (Names{"a-victim", "d-edge"}));
   std::swap(transit.pps, rerouted.pps);
-  run_for(7s);  // The next round of samples lists the link that was idle.
-  for (int step = 0; step < 2; ++step) EXPECT_NEAR(measure_total_pps(3s), 780, 100) << step;
+  run_for(3s);
+  for (int step = 0; step < 3; ++step) EXPECT_NEAR(measure_total_pps(3s), 780, 100) << step;
   std::swap(transit.pps, rerouted.pps);
   run_for(12s);
   EXPECT_NEAR(measure_total_pps(), 780, 100);
@@ -360,7 +358,7 @@ TEST_F(OverlappingLimitsTest, OutboundOfferedRateExcludesTransit) {
   EXPECT_NEAR(get_offered_pps(), 1000, 300);
 }
 
-TEST_F(OverlappingLimitsTest, KnownIssueUdpAndFragmentRulesPassLessThanToleratedRate) {
+TEST_F(OverlappingLimitsTest, UdpAndFragmentRulesPassToleratedRateOfBursts) {
   start_alliance();
   add_udp_flow(kFromC, 1500, wire::VECTOR_FRAGMENT);
   Flow& unfragmented = add_udp_flow(kFromC, 500);
@@ -378,8 +376,7 @@ TEST_F(OverlappingLimitsTest, KnownIssueUdpAndFragmentRulesPassLessThanTolerated
   }
   const double delivered_pps = static_cast<double>(delivered_count) / kDurationSeconds;
   ASSERT_EQ(get_rules().size(), 2);
-  ASSERT_GT(delivered_pps, 700);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(delivered_pps, 950), "delivered_pps");
+  EXPECT_NEAR(delivered_pps, 1000, 50);
 }
 
 }  // namespace
