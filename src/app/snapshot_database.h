@@ -25,7 +25,7 @@ class SnapshotDatabase : public std::enable_shared_from_this<SnapshotDatabase> {
  private:
   class LinkFileSystem;
 
-  explicit SnapshotDatabase(const std::filesystem::path& path) : database_(path) {}
+  explicit SnapshotDatabase(const std::filesystem::path& path) : database_(path, JournalMode::) {}
   Result<> prepare_database();
 
   std::mutex mutex_;
