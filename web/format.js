@@ -94,9 +94,13 @@ export function formatOverride({mode, rate_pps: pps, rate_bps: bps}) {
 
 /** @param {LinkEvidence} evidence */
 export function formatEvidence(evidence) {
-  if (evidence.match_count === 0) return '–';
+  const {evidence_grade: grade, match_count: count} = evidence;
+  if (count === 0) return grade ?? '–';
   const bound = Math.max(evidence.false_match_bound, 1e-300).toExponential(0);
-  return `${formatCount(evidence.match_count, 'match', 'matches')}, p ≤ ${bound}`;
+  // A sampled link's own member counts its samples, and claims no bound.
+  const text = evidence.false_match_bound === 1 ? formatCount(count, 'sample', 'samples') :
+    `${formatCount(count, 'match', 'matches')}, p ≤ ${bound}`;
+  return grade ? `${grade}: ${text}` : text;
 }
 
 /**

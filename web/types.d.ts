@@ -24,6 +24,7 @@ interface LinkEvidence {
   peers?: LinkPeer[];
   covers_whole_port?: boolean;
   direction: 'in' | 'out';
+  evidence_grade?: 'digest' | 'sampled' | 'flow';
   match_count: number;
   false_match_bound: number;
 }

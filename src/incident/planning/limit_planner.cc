@@ -8,6 +8,7 @@
 #include "incident/planning/observations.h"
 #include "incident/planning/rate_allocation.h"
 #include "incident/planning/rule_replacement.h"
+#include "incident/planning/sampled_entries.h"
 #include "incident/planning/unexplained_traffic.h"
 #include "incident/planning/verdict_policy.h"
 #include "incident/planning/verdicts.h"
@@ -90,6 +91,7 @@ LimitPlan plan_limits(PlanInput input) {
   Verdicts verdicts = assess_entries(input, lease_index);
   DesiredLimits limits = reconcile_leases(input, verdicts, lease_index);
   const std::set<DirectedLink> superseded_ports = remove_superseded_port_limits(input, limits);
+  const std::set<DirectedLink> downstream_links = remove_downstream_limits(input, verdicts, limits);
   LimitPlan plan{.vectors = verdicts.vectors,
                  .flood_time = verdicts.flood_time,
                  .unexplained_pps = measure_unexplained_traffic(input, verdicts, limits)};
@@ -99,6 +101,10 @@ LimitPlan plan_limits(PlanInput input) {
     plan.limit_states[port] = wire::LIMIT_STATE_LIMITED;
   plan.overload = explain_overload(input, verdicts, limits, plan.proposals);
   plan.entries = std::move(verdicts.entries);
+  for (const DirectedLink& link : downstream_links) {
+    plan.entries.erase(link);
+    plan.limit_states.erase(link);
+  }
   name_expired_leases(input, plan.entries);
   plan.limits = std::move(limits);
   return plan;

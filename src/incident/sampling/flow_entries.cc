@@ -80,10 +80,10 @@ ConfirmedEntry build_flow_entry(const FlowLinkEvidence& evidence,
 HeaderLookup::HeaderLookup(std::shared_ptr<const RoundResult> result)
     : window(make_window(std::move(result))), confirmer(window, make_header_test()) {}
 
-void add_flow_entries(std::span<const FlowLinkEvidence> links, std::span<const TrafficGroup> groups,
+void add_flow_entries(const FlowEvidence& flows, std::span<const TrafficGroup> groups,
                       FoundEntries& found, LinkLabelWeights& label_weights) {
   if (groups.empty()) return;
-  for (const FlowLinkEvidence& evidence : links) {
+  for (const FlowLinkEvidence& evidence : flows.links) {
     const EntryKey key{evidence.link};
     const auto position = std::ranges::lower_bound(found.entries, key, {}, &ConfirmedEntry::key);
     if (position != found.entries.end() && position->key == key) continue;

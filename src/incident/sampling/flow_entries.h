@@ -29,7 +29,13 @@ struct FlowLinkEvidence {
   std::vector<uint64_t> input_hashes;  // One per header.
 };
 
-void add_flow_entries(std::span<const FlowLinkEvidence> links, std::span<const TrafficGroup> groups,
+struct FlowEvidence {
+  std::vector<FlowLinkEvidence> links;     // Sorted by link.
+  std::set<DirectedLink> confirmed_links;  // Now or earlier. A limit hides a link's headers.
+  std::set<Asn> pending_members;           // Their latest headers are being looked up.
+};
+
+void add_flow_entries(const FlowEvidence& flows, std::span<const TrafficGroup> groups,
                       FoundEntries& found, LinkLabelWeights& label_weights);
 
 // A lookup asks at most this many of the victim's links.

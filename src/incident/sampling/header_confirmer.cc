@@ -91,7 +91,7 @@ struct HeaderConfirmer::Batch {
 };
 
 void HeaderConfirmer::record_outcome(const RoundOutcome& outcome) {
-  if (!outcome.has_headers || (outcome.flow_links.empty() && links_.empty())) return;
+  if (!outcome.has_headers || (outcome.flow_links.empty() && evidence_.links.empty())) return;
   select_victim_links(*outcome.result);
   const auto batch = std::make_shared<Batch>(
       Batch{outcome.result->get_origin(), outcome.filters->front(), outcome.query_time});
@@ -109,6 +109,7 @@ void HeaderConfirmer::record_outcome(const RoundOutcome& outcome) {
           result.headers().ages_ms_size() * std::max<size_t>(member_share, 1) / header_count);
     }
   }
+  for (const HeaderRange& range : batch->ranges) evidence_.pending_members.insert(range.link.asn);
   labeller_.label_samples(
       std::move(batch->headers), batch->filter.destination,
       guard_.wrap_callback([this, batch](WeightedSamples headers) {
@@ -172,13 +173,14 @@ void HeaderConfirmer::finish_lookup(const Batch& batch) {
     result->add_answer(batch.local_asn, batch.matches);
     lookup = std::make_shared<HeaderLookup>(result);
   }
-  std::erase_if(links_, [&](const FlowLinkEvidence& evidence) {
+  std::erase_if(evidence_.links, [&](const FlowLinkEvidence& evidence) {
     return evidence.query_time < loop_.now() - kRetentionWindow ||
            (evidence.query_time <= batch.query_time && batch.members.contains(evidence.link.asn));
   });
   for (const HeaderRange& range : batch.ranges) {
-    const auto position = std::ranges::lower_bound(links_, range.link, {}, &FlowLinkEvidence::link);
-    if (position != links_.end() && position->link == range.link) continue;
+    const auto position =
+        std::ranges::lower_bound(evidence_.links, range.link, {}, &FlowLinkEvidence::link);
+    if (position != evidence_.links.end() && position->link == range.link) continue;
     FlowLinkEvidence evidence{.link = range.link,
                               .query_time = batch.query_time,
                               .confirmation = {.grade = wire::EVIDENCE_GRADE_FLOW},
@@ -192,14 +194,17 @@ void HeaderConfirmer::finish_lookup(const Batch& batch) {
         (range.link.asn != batch.local_asn || indexes.size() < kMinGroupSampleCount)) {
       continue;
     }
+    if (evidence.lookup && evidence_.confirmed_links.size() < kMaxLookedUpHeaderCount)
+      evidence_.confirmed_links.insert(range.link);
     evidence.headers.widen_errors(batch.headers);
     for (const size_t index : indexes) {
       SampleDetail detail = batch.headers.details[index];
       detail.weight = evidence.lookup ? range.offered_pps / double(range.end - range.begin) : 0;
       evidence.headers.add_sample(batch.headers.samples[index], detail);
     }
-    links_.insert(position, std::move(evidence));
+    evidence_.links.insert(position, std::move(evidence));
   }
+  evidence_.pending_members.clear();
   on_change_();
 }
 

@@ -12,13 +12,13 @@ namespace bifrost {
 
 class HeaderConfirmer {
  public:
-  // `on_change` runs after `links` has changed, never during a call. It is sorted by link.
+  // `on_change` runs after a lookup has changed `evidence`, never during a call.
   HeaderConfirmer(EventLoop& loop, ProbeClient& probes, FlowLabeller& labeller,
-                  std::vector<FlowLinkEvidence>& links, std::function<void()> on_change)
+                  FlowEvidence& evidence, std::function<void()> on_change)
       : loop_(loop),
         probes_(probes),
         labeller_(labeller),
-        links_(links),
+        evidence_(evidence),
         on_change_(std::move(on_change)) {}
 
   // Replaces the evidence of each member that has answered a request for headers.
@@ -34,7 +34,7 @@ class HeaderConfirmer {
   EventLoop& loop_;
   ProbeClient& probes_;
   FlowLabeller& labeller_;
-  std::vector<FlowLinkEvidence>& links_;
+  FlowEvidence& evidence_;
   std::function<void()> on_change_;
   std::set<LinkId> victim_links_;  // The own links that matched most of the victim's samples.
   CallbackGuard guard_;

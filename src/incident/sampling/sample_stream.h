@@ -38,7 +38,7 @@ struct SampleStream {
   // For how long the window has had SYNs without any handshake, up to `outcome_check_time`.
   Duration missing_outcome_duration{};
   TimePoint outcome_check_time = TimePoint::max();
-  std::vector<FlowLinkEvidence> flow_links;  // Only of the victim's stream. They are in `found`.
+  FlowEvidence flow_links;  // Only of the victim's stream. They are in `found`.
   // Samples have been requested. The other streams' rounds do not wait for them.
   bool is_collecting = false;
   std::optional<WeightedSamples> unsent_samples;

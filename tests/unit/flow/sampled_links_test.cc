@@ -242,6 +242,54 @@ TEST_F(SampledLinkTest, MemberThatSharesNoSamplesIsNotNamed) {
   EXPECT_THAT(get_named_links(), IsEmpty());
 }
 
+TEST_F(SampledLinkTest, OwnSampledLinkIsLimitedInPlaceOfTheVictimsProbedLink) {
+  add_sampled_link("a-edge");
+  unprobed_ends_.erase("a-victim@a");
+  opt_in('a');
+  Flow& flood = start_flood(kFromA);
+  expect_limits_throughout({"a-edge"}, 80s);
+  flood.pps = 0;
+  expect_limits_throughout({"a-edge"}, 60s);
+  run_for(12s);
+  expect_limits_throughout({}, 10s);
+  EXPECT_EQ(get_named_links(), Names{"a-edge"});
+  EXPECT_GT(get_view().findings.ingress(0).share(), 0.9);
+}
+
+TEST_F(SampledLinkTest, OutboundLimitLastsUntilTheSampledLinksIsApproved) {
+  add_sampled_link("d-edge");
+  unprobed_ends_.erase("a-d@d");
+  start_flood(kFromD);
+  expect_limits_throughout({"a-d"}, 10s);
+  for (const wire::LeaseStatus& lease : get_manager('d').get_orders().list_leases()) {
+    if (lease.limit().link() == "d-edge") approve_lease('d', lease.lease_id());
+  }
+  run_for(3s);
+  expect_limits_throughout({"d-edge"}, 30s);
+}
+
+TEST_F(SampledLinkTest, OutboundLimitCoversTheFloodOfAnUnprobedLink) {
+  add_sampled_link("d-edge");
+  unprobed_ends_.erase("a-d@d");
+  opt_in('d');
+  start_flood(kFromD);
+  Flow& unprobed = add_flow(kFromD2, 1000);
+  unprobed.spec.headers.tcp_window = 512;
+  run_for(8s);
+  expect_limits_throughout({"d-edge", "a-d"}, 20s);
+  unprobed.pps = 0;
+  expect_limits_throughout({"d-edge", "a-d"}, 45s);
+}
+
+TEST_F(SampledLinkTest, LimitedSampledLinkNeedsNoFallback) {
+  add_sampled_link("d-edge");
+  opt_in('d');
+  policies_['a'].defaults.allow_fallback = true;
+  start_flood(kFromD);
+  expect_limits_throughout({"d-edge"}, 30s);
+  EXPECT_THAT(get_view().findings.boundaries(), IsEmpty());
+}
+
 class MemberWithoutProbesTest : public SampledLinkTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(MemberWithoutProbesTest, GetsAnAlertASuspectAndARuleThatEndsWithTheFlood) {
