@@ -25,7 +25,8 @@ class SnapshotDatabase : public std::enable_shared_from_this<SnapshotDatabase> {
  private:
   class LinkFileSystem;
 
-  explicit SnapshotDatabase(const std::filesystem::path& path) : database_(path, JournalMode::) {}
+  explicit SnapshotDatabase(const std::filesystem::path& path)
+      : database_(path, JournalMode::kExclusiveWal) {}
   Result<> prepare_database();
 
   std::mutex mutex_;
