@@ -15,6 +15,7 @@ namespace {
 // A watch of more than 2^10 slots collides with nearly every summary.
 constexpr int kMaxEnumeratedBitCount = 10;
 constexpr Duration kMaxCurrentSampleAge = 2s;
+constexpr Duration kSummarizedAge = 100ms;  // A probe summarizes up to this age without waiting.
 
 int get_host_prefix_length(const Prefix& prefix) {
   return prefix.address.is_ipv6 ? 64 : 32;
@@ -96,19 +97,22 @@ std::optional<QueryScope> get_query_scope(const wire::Query& query, const TimeEs
   const SampleBatchView samples = *SampleBatchView::create(query.samples());
   if (!samples.empty()) scope.start -= samples.get_max_age() + samples.get_window_before();
   scope.traffic_start = scope.start;
+  // A stalled mirror may have delivered the packets of old samples at any time since.
+  const bool may_have_backlog =
+      query.has_watch() && !samples.empty() && samples.get_min_age() > kMaxCurrentSampleAge;
   if (query.has_watch()) {
     const Prefix prefix = *from_wire(get_destination(query.watch().filter()));
     if (!set_watched_slots(prefix, scope)) return std::nullopt;
     // Leases are renewed from the peak of the retention window, which may be an earlier pulse.
-    // A stalled mirror may have delivered the packets of old samples at any time since.
-    const bool needs_peak = samples.empty() || samples.get_min_age() > kMaxCurrentSampleAge ||
+    const bool needs_peak = samples.empty() || may_have_backlog ||
                             (has_leases && !query.watch().further_filters().empty());
     scope.traffic_start =
         std::min(scope.start, earliest - (needs_peak ? kRetentionWindow : kEvidenceWindow));
   }
   // A later end would make every probe wait for its mirror delay, which rates do not need.
   if (!samples.empty()) {
-    scope.end -= std::max<Duration>(samples.get_min_age() - samples.get_window_after(), 0s);
+    scope.end -= std::clamp<Duration>(samples.get_min_age() - samples.get_window_after(), 0s,
+                                      may_have_backlog ? kSummarizedAge : Duration::max());
   }
   if (scope.slots) add_sample_slots(samples, get_destination_slot, *scope.slots);
   add_sample_slots(samples, get_network_slot, scope.network_slots);
