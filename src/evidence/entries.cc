@@ -31,11 +31,12 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
   candidate.entry.upstream_asn = attribution.upstream_asn;
   for (GroupEvidence& group : candidate.entry.groups) group.samples.widen_errors(samples);
   const HandshakeScale scale(samples, attribution.samples);
+  pps_per_packet *= attribution.weight_factor;
   const double pps_per_handshake = pps_per_packet * estimate_unlooped_syn_fraction(round);
   for (const uint32_t index : attribution.samples) {
     const SampleDetail& detail = samples.details[index];
     candidate.input_hashes.push_back(round.result->get_input_hashes()[index]);
-    candidate.weight += detail.weight;
+    candidate.weight += detail.weight * attribution.weight_factor;
     if (round.has_looped[index] ||
         (!round.has_several_paths[index] &&
          !std::ranges::binary_search(attribution.repeated_samples, index))) {

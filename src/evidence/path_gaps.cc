@@ -24,6 +24,51 @@ std::set<Asn> find_possible_forwarders(const SampleGraph& graph, Asn asn) {
   return forwarders;
 }
 
+// True if the sample reached the origin and has no observed exit but its delivery.
+bool has_no_detour(const SampleGraph& graph) {
+  return graph.get_nodes().contains(graph.get_origin()) &&
+         std::ranges::all_of(graph.get_nodes(), [&](const auto& element) {
+           return element.second.exit_count <= (element.first == graph.get_origin() ? 1 : 0);
+         });
+}
+
+// Routers decrement the TTL. The means compare only if the counts are exact, and if no limit behind
+// `link` has dropped most of its packets.
+bool cannot_precede(const LinkObservation& link, const LinkObservation& other) {
+  const auto is_exact = [](const LinkObservation& each) {
+    return !each.rates.empty() && each.rates.front().is_exact();
+  };
+  return is_exact(link) && is_exact(other) &&
+         link.get_offered_pps() <= 2 * other.get_offered_pps() &&
+         link.get_mean_ttl() < other.get_mean_ttl() + 0.5;
+}
+
+// A mirror that has failed without a sign denies every packet. Returns the `ends` from which only
+// one such denial separates `asn`, and which the packet cannot have left in any other way. It may
+// also have been dropped there after a detour, but then its TTL is no higher than at `asn`.
+std::set<Asn> find_denied_forwarders(const SampleGraph& graph, Asn asn, const std::set<Asn>& ends) {
+  const LinkMatches& departures = graph.get_nodes().at(asn).matches;
+  if (departures.empty() || !has_no_detour(graph)) return {};
+  std::vector<Asn> receivers = graph.find_unobserved_upstream(asn);
+  std::erase_if(receivers,
+                [&](Asn member) { return graph.get_round().find_member(member) == nullptr; });
+  receivers.push_back(asn);
+  const std::set<Asn> downstream_members = graph.find_downstream_members(asn);
+  std::set<Asn> forwarders;
+  for (const Asn end : ends) {
+    const PathNode& node = graph.get_nodes().at(end);
+    if (node.matches.empty() || !node.is_credible() || downstream_members.contains(end) ||
+        graph.has_unobserved_edge(end, wire::DIRECTION_OUT) ||
+        cannot_precede(*node.matches.front().observation, *departures.front().observation)) {
+      continue;
+    }
+    if (std::ranges::any_of(receivers,
+                            std::bind_front(&SampleGraph::has_unobserved_end, &graph, end)))
+      forwarders.insert(end);
+  }
+  return forwarders;
+}
+
 PathGaps find_gaps_of_copies(const SampleGraph& graph) {
   PathGaps gaps;
   for (const auto& [asn, node] : graph.get_nodes()) {
@@ -110,6 +155,13 @@ PathGaps find_path_gaps(const SampleGraph& graph, bool is_repeated) {
     }
   }
   gaps.possible_ends = matching.find_spare_ends();
+  if (gaps.possible_starts.size() != 1) return gaps;
+  const Asn start = *gaps.possible_starts.begin();
+  std::set<Asn> forwarders = find_denied_forwarders(graph, start, gaps.possible_ends);
+  if (forwarders.empty()) return gaps;
+  if (forwarders.size() == 1) gaps.possible_ends.erase(*forwarders.begin());
+  gaps.forwarders[start].merge(forwarders);
+  gaps.possible_starts.clear();
   return gaps;
 }
 

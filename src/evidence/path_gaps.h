@@ -3,7 +3,8 @@
 // member links allow it.
 //
 // One packet leaves a member as often as it arrives. A missing arrival is therefore explained only
-// by a missing departure elsewhere, and each missing departure explains one.
+// by a missing departure elsewhere, and each missing departure explains one. That also
+// outweighs the denial of a link's only probe, if the packet had no other way to go.
 #pragma once
 
 #include "evidence/sample_graph.h"

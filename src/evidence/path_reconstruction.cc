@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cmath>
+#include <ranges>
 
 #include "evidence/ixp_crossings.h"
 #include "evidence/path_gaps.h"
@@ -19,12 +20,6 @@ constexpr double kMaxSamplesPerRepeat = 4;
 // The value is the member behind a boundary or an adjacent link.
 using SampleEntries = std::map<EntryKey, Asn>;
 
-// Routers decrement the TTL, so a larger value is further upstream. An outbound link stands for an
-// entry at least one router earlier, but an observed entry wins a tie.
-double estimate_entry_ttl(const LinkObservation* link) {
-  return link->get_mean_ttl() + (link->is_inbound() ? 0 : 0.9);
-}
-
 // A match that no further upstream match explains.
 struct PathStart {
   const LinkObservation* match = nullptr;
@@ -33,12 +28,42 @@ struct PathStart {
   bool leads_to_exit = false;
   bool precedes_limit = false;  // Far fewer of its packets are delivered than of another start's.
   bool is_at_exit = false;      // Its member has an exit.
+  size_t filter_index = 0;      // Of the rates that supply the mean TTL.
 
-  // Mean TTLs come last, because each link's mean includes other packets.
+  // Routers decrement the TTL, so a larger value is further upstream. An outbound link stands for
+  // an entry at least one router earlier, but an observed entry wins a tie.
+  double estimate_entry_ttl() const {
+    return (match->rates.empty() ? 0 : match->rates[filter_index].mean_ttl()) +
+           (match->is_inbound() ? 0 : 0.9);
+  }
+
+  // Mean TTLs come last, because each link's mean may include other packets.
   std::tuple<bool, bool, bool, double> get_upstream_rank() const {
-    return {leads_to_exit, precedes_limit, is_at_exit, estimate_entry_ttl(match)};
+    return {leads_to_exit, precedes_limit, is_at_exit, estimate_entry_ttl()};
   }
 };
+
+// Mean TTLs compare only if they are those of the same packets. Returns the index of the watched
+// filter whose counts agree best across `starts`, among those that match most of their packets.
+size_t select_common_filter(std::span<const PathStart> starts) {
+  size_t filter_count = SIZE_MAX;
+  for (const PathStart& start : starts)
+    filter_count = std::min(filter_count, start.match->rates.size());
+  size_t best_index = 0;
+  double best_ratio = 0;
+  double min_total_pps = 0;
+  for (size_t index = 0; !starts.empty() && index < filter_count; ++index) {
+    const auto [min_pps, max_pps] =
+        std::ranges::minmax(starts | std::views::transform([&](const PathStart& start) {
+                              return start.match->rates[index].offered_pps();
+                            }));
+    if (index == 0) min_total_pps = min_pps;
+    if (min_pps <= min_total_pps / 2 || min_pps / max_pps <= best_ratio) continue;
+    best_index = index;
+    best_ratio = min_pps / max_pps;
+  }
+  return best_index;
+}
 
 class SamplePath {
  public:
@@ -62,6 +87,11 @@ class SamplePath {
       mark_reentries();
       remove_explained_boundaries();
     }
+    if (starts_.size() == 1 && starts_[0].kind == EntryKind::kBoundary &&
+        graph_.has_only_lossy_entries(starts_[0].upstream_asn)) {
+      lossy_asn_ = starts_[0].upstream_asn;
+      return {};
+    }
     SampleEntries entries;
     std::set<Asn> ingress_members;
     for (const PathStart& start : starts_) {
@@ -79,6 +109,9 @@ class SamplePath {
     }
     return entries;
   }
+
+  // After find_entries(): the member whose probes have lost the sample at its entry, if any.
+  std::optional<Asn> get_lossy_asn() const { return lossy_asn_; }
 
   // One packet has a second start or departure only after it has left the alliance.
   bool has_several_paths() const {
@@ -121,6 +154,11 @@ class SamplePath {
     const LinkMatch& arrival = denied_arrivals_.front();
     const LinkObservation& link = *arrival.observation;
     if (!is_above_noise(&link) || !link.silences.empty()) return;
+    // The match may be that of a copy in transit, which lies just outside the peer's buckets.
+    if (graph_.get_nodes().at(arrival.get_asn()).entry_count > 0 ||
+        (is_repeated_ && repeats_.receives_repeats(arrival.peer_asn))) {
+      return;
+    }
     double sent_pps = 0;
     double sent_peak_pps = 0;
     for (const LinkObservation& far_end : graph_.get_round().find_member(arrival.peer_asn)->links) {
@@ -243,6 +281,8 @@ class SamplePath {
       return graph_.get_nodes().at(start.match->link.asn).may_be_noise() ||
              (start.kind == EntryKind::kBoundary && !start.leads_to_exit);
     });
+    const size_t filter_index = select_common_filter(starts_);
+    for (PathStart& start : starts_) start.filter_index = filter_index;
     std::ranges::stable_sort(starts_, {}, &PathStart::get_upstream_rank);
     for (size_t index = 0; index < exit_count && index + 1 < starts_.size(); ++index) {
       if (starts_[index].kind == EntryKind::kIngress) starts_[index].kind = EntryKind::kReentry;
@@ -296,6 +336,7 @@ class SamplePath {
   PathGaps gaps_;
   std::vector<PathStart> starts_;
   LinkMatches denied_arrivals_;  // From a peer that has not seen the sample on any link.
+  std::optional<Asn> lossy_asn_;
 };
 
 // Returns a group number for each sample. Every link gave the same answer for a group's samples.
@@ -335,6 +376,25 @@ bool may_be_copies(const std::vector<uint32_t>& samples, const LinkMatches& matc
          });
 }
 
+// Divides `lost_count` samples among the entries of `asn`, by what each is expected to have lost.
+void distribute_lost_samples(const RoundResult& round, Asn asn, size_t lost_count,
+                             std::map<EntryKey, Attribution>& attributions) {
+  std::vector<std::pair<Attribution*, double>> losses_per_match;
+  double expected_count = 0;
+  for (auto& [key, attribution] : attributions) {
+    if (key.link.asn != asn || key.kind != EntryKind::kIngress ||
+        key.link.direction != wire::DIRECTION_IN)
+      continue;
+    const double fraction = round.find_link(key.link)->partial_loss_fraction;
+    losses_per_match.emplace_back(&attribution, fraction / (1 - fraction));
+    expected_count +=
+        losses_per_match.back().second * static_cast<double>(attribution.samples.size());
+  }
+  if (expected_count == 0) return;
+  for (const auto& [attribution, loss_per_match] : losses_per_match)
+    attribution->weight_factor += loss_per_match * static_cast<double>(lost_count) / expected_count;
+}
+
 }  // namespace
 
 RoundPaths attribute_samples(const RoundResult& round) {
@@ -362,6 +422,7 @@ RoundPaths attribute_samples(const RoundResult& round) {
   std::vector<bool> has_several_paths(groups.size());
   IxpPeers ixp_peers;
   std::vector<bool> has_looped(groups.size());
+  std::map<Asn, size_t> lost_counts;
   for (const auto& [group, samples] : samples_by_group) {
     const uint32_t sample = samples[0];
     resolve_ixp_crossings(round, sample, *matches[sample]);
@@ -386,7 +447,10 @@ RoundPaths attribute_samples(const RoundResult& round) {
       attribution.samples.insert(attribution.samples.end(), samples.begin(), samples.end());
       if (is_repeated) std::ranges::copy(samples, std::back_inserter(attribution.repeated_samples));
     }
+    if (const std::optional<Asn> asn = path.get_lossy_asn()) lost_counts[*asn] += samples.size();
   }
+  for (const auto& [asn, count] : lost_counts)
+    distribute_lost_samples(round, asn, count, attributions);
   for (auto& [key, attribution] : attributions) {
     std::ranges::sort(attribution.samples);
     std::ranges::sort(attribution.repeated_samples);

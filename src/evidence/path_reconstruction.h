@@ -29,6 +29,8 @@ struct Attribution {
   std::vector<uint32_t> samples;           // Sorted.
   std::vector<uint32_t> repeated_samples;  // Those of `samples` that may have copies. Sorted.
   Asn upstream_asn;                        // The member behind a boundary or an adjacent link.
+  // Above 1 if `samples` also represent those that the link's probe has lost.
+  double weight_factor = 1;
 };
 
 // By IXP port and member: the samples that crossed between the two.

@@ -20,6 +20,14 @@ std::vector<uint32_t> decode_indexes(const wire::IndexSet& indexes, size_t sampl
   return decode_index_set(indexes, sample_count).value_or(std::vector<uint32_t>{});
 }
 
+double get_partial_loss_fraction(const wire::DirectionResult& result) {
+  constexpr double kMaxFraction = 0.95;
+  const bool is_partial = std::ranges::all_of(
+      result.gaps(), [](const wire::Gap& gap) { return gap.lost_fraction() <= kMaxFraction; });
+  const double fraction = result.rates().lost_fraction();
+  return is_partial && fraction > 0 && fraction <= kMaxFraction ? fraction : 0;
+}
+
 // A packet that a member diverts to its scrubber neither leaves nor enters that member.
 void remove_scrubber_passes(std::vector<LinkObservation>& links, size_t sample_count) {
   std::vector<bool> is_diverted(sample_count);
@@ -95,6 +103,7 @@ void RoundResult::add_answer(Asn responder, const wire::QueryAnswer& answer) {
           .expected_false_matches = result.expected_false_matches(),
           .window_expected_false_matches = result.window_expected_false_matches(),
           .has_gap = !result.gaps().empty(),
+          .partial_loss_fraction = get_partial_loss_fraction(result),
       });
       if (observation.is_inbound() && !link.peers().empty())
         observation.peers = std::make_shared<Peers>(sanitize_peers(link.peers()));

@@ -48,6 +48,9 @@ struct LinkObservation {
   double expected_false_matches = 0;         // Of this round's trials.
   double window_expected_false_matches = 0;  // Of every trial that the probe counted.
   bool has_gap = false;
+  // The part of its packets that the probe has lost, if it recorded enough to confirm the link in
+  // each of its gaps. Otherwise 0.
+  double partial_loss_fraction = 0;
   // The first and last sample times of each interval in which its mirror may have been stalled.
   std::vector<std::pair<TimePoint, TimePoint>> silences;
   // Of the watch's filter, and then of its further filters. Empty if the probe did not answer.

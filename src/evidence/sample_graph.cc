@@ -75,6 +75,21 @@ bool SampleGraph::has_edge_gap(Asn asn, Direction direction) const {
          });
 }
 
+bool SampleGraph::has_only_lossy_entries(Asn asn) const {
+  const MemberObservation* member = round_.find_member(asn);
+  if (member == nullptr || member->has_unprobed_edge_links ||
+      !has_edge_gap(asn, wire::DIRECTION_IN))
+    return false;
+  const auto is_unrecorded = [&](const LinkObservation& link) {
+    return link.is_edge() && link.is_inbound() && link.partial_loss_fraction == 0 &&
+           is_unknown(link);
+  };
+  return std::ranges::none_of(member->links, is_unrecorded) &&
+         std::ranges::none_of(find_unobserved_upstream(asn), [&](Asn upstream_asn) {
+           return has_unobserved_edge(upstream_asn, wire::DIRECTION_IN);
+         });
+}
+
 bool SampleGraph::has_peer_match(Asn asn, Direction direction, Asn peer) const {
   const auto node = nodes_.find(asn);
   return node != nodes_.end() && std::ranges::any_of(node->second.matches, [&](const auto& match) {

@@ -62,9 +62,17 @@ class SampleGraph {
   bool has_unobserved_edge(Asn asn, Direction direction) const {
     return has_unprobed_edge(asn) || has_edge_gap(asn, direction);
   }
+  // True if the sample can have reached `asn` unobserved only on one of its edge links whose probe
+  // loses a part of the packets.
+  bool has_only_lossy_entries(Asn asn) const;
 
   // True if every link of `asn` to `peer` answered that it has not seen the sample in `direction`.
   bool denies_crossing(Asn asn, Direction direction, Asn peer) const;
+  // True if a link from `sender` to `receiver` is observed at no more than one end.
+  bool has_unobserved_end(Asn sender, Asn receiver) const {
+    return is_end_unobserved(sender, wire::DIRECTION_OUT, receiver) ||
+           is_end_unobserved(receiver, wire::DIRECTION_IN, sender);
+  }
 
   // Returns the node `asn` and those that its matched links lead to.
   std::set<Asn> find_downstream_members(Asn asn) const;

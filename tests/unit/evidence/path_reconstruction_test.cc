@@ -1,6 +1,8 @@
 #include "evidence/path_reconstruction.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+
+#include <ranges>
 
 #include "common/link_result.h"
 #include "tests/unit/evidence/test_rounds.h"
@@ -57,9 +59,9 @@ class PathReconstructionTest : public testing::Test {
   size_t repeated_sample_count_ = 0;  // These match in a second bucket.
 
   bool omits_exact_kinds_ = false;  // As a requester of protocol revision 1 reads the answers.
+  bool has_exact_rates_ = false;
   size_t sample_count_ = 20;
 
- private:
   static Asn get_asn(char member) { return Asn{1U + member - 'a'}; }
   static bool is_member_link(std::string_view link) { return link.size() == 3; }
   static char get_peer(std::string_view link, char member) {
@@ -94,6 +96,7 @@ class PathReconstructionTest : public testing::Test {
       if (omits_exact_kinds_) answer.mutable_links()->rbegin()->clear_exact_kind();
       result.set_direction(direction);
       result.mutable_rates()->set_mean_ttl(ttl);
+      result.mutable_rates()->set_is_exact(has_exact_rates_);
       if (rates_pps_.contains(name)) result.mutable_rates()->set_offered_pps(rates_pps_.at(name));
       add_matches(result, 1, make_range(0, sample_count_));
       add_matches(result, 2, make_range(0, repeated_sample_count_));
@@ -283,6 +286,92 @@ TEST_F(PathReconstructionTest, MemberLinkIsTheEntryOfPacketsThatItsPeerDenies) {
   unprobed_ends_ = {"b-edge@b"};  // One failed mirror now explains the matches too.
   EXPECT_EQ(find_entries(EntryKind::kIngress), Names{});
   EXPECT_EQ(find_entries(EntryKind::kBoundary), Names{"a-b@a"});
+}
+
+TEST_F(PathReconstructionTest, DeniedCopyOfAPacketFromAnEdgeLinkIsNoEntry) {
+  add_path({"a-edge", "a-victim"});
+  ttls_[{'a', "a-b", wire::DIRECTION_IN}] = 63;
+  rates_pps_["a-b"] = 1000;
+  EXPECT_FALSE(find_entries(EntryKind::kIngress).contains("a-b@a"));
+}
+
+TEST_F(PathReconstructionTest, PacketWithoutAnotherWayCrossedTheLinkThatItsOnlyProbeDenies) {
+  unprobed_ends_ = {"b-edge@b", "b-c@c"};
+  add_path({"c-edge", "b-c", "a-b", "a-victim"});
+  ttls_.erase({'b', "b-c", wire::DIRECTION_IN});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"c-edge@c"});
+  EXPECT_EQ(find_entries(EntryKind::kReentry), Names{});
+  unprobed_ends_.insert("c-edge2@c");  // A detour now explains the matches too.
+  EXPECT_EQ(find_entries(EntryKind::kReentry), Names{"a-b@b"});
+}
+
+TEST_F(PathReconstructionTest, ReentryThatDropsItsPacketsDoesNotExplainTheirExit) {
+  unprobed_ends_ = {"a-edge@a", "a-b@b"};
+  has_exact_rates_ = true;
+  add_path({"a-edge", "a-edge2", "b-edge"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"a-edge2@a"});
+}
+
+// Only the mean TTLs order these paths. Other packets on a link can give its mean any value.
+TEST_F(PathReconstructionTest, ExchangedEntriesDifferOnlyInTheirMeanTtls) {
+  using Path = std::vector<std::string>;
+  const auto describe_answers = [&](const Path& path) {
+    ttls_.clear();
+    add_path(path);
+    for (double& ttl : ttls_ | std::views::values) ttl = 0;
+    std::string text;
+    for (const char member : answering_members_) text += build_answer(member).SerializeAsString();
+    return text;
+  };
+  const Path path = {"d-edge", "d-edge2", "d-edge3", "a-d", "a-victim"};
+  const Path twin = {"d-edge3", "d-edge2", "d-edge", "a-d", "a-victim"};
+  for (const Names& unprobed_ends : {Names{}, Names{"d-edge@d"}}) {
+    unprobed_ends_ = unprobed_ends;
+    EXPECT_THAT(describe_answers(path), testing::HasSubstr("d-edge3"));
+    EXPECT_EQ(describe_answers(path), describe_answers(twin));
+  }
+}
+
+// The packets that a mirror drops without a sign equal packets that take an unprobed link.
+TEST_F(PathReconstructionTest, SilentMirrorOfAnEdgeLinkEqualsAnUnprobedEntry) {
+  unprobed_ends_ = {"b-edge2@b"};
+  add_path({"b-edge", "a-b", "a-victim"});
+  ttls_.erase({'b', "b-edge", wire::DIRECTION_IN});
+  const std::string answer = build_answer('b').SerializeAsString();
+  ttls_.clear();
+  add_path({"b-edge2", "a-b", "a-victim"});
+  EXPECT_THAT(answer, testing::HasSubstr("a-b"));
+  EXPECT_EQ(build_answer('b').SerializeAsString(), answer);
+}
+
+TEST(LossyEntryTest, MatchesRepresentTheSamplesThatTheProbeLost) {
+  const auto attribute_round = [](double gap_fraction, bool has_unprobed_edge_links) {
+    wire::QueryAnswer answer;
+    answer.set_has_unprobed_edge_links(has_unprobed_edge_links);
+    add_matches(add_edge_link(answer, "lossless"), 1, make_range(0, 20));
+    wire::DirectionResult& lossy = add_edge_link(answer, "lossy");
+    add_matches(lossy, 1, make_range(20, 20));
+    std::vector<uint32_t> unknown_samples = make_range(0, 100);
+    std::erase_if(unknown_samples, [](uint32_t sample) { return sample >= 20 && sample < 40; });
+    *lossy.mutable_unknown() = encode_index_set(unknown_samples);
+    lossy.add_gaps()->set_lost_fraction(gap_fraction);
+    lossy.mutable_rates()->set_lost_fraction(0.7);
+    wire::DirectionResult& exit = add_edge_link(answer, "victim");
+    exit.set_direction(wire::DIRECTION_OUT);
+    add_matches(exit, 1, make_range(0, 100));
+    const auto round = make_round(make_range(0, 100));
+    round->add_answer(round->get_origin(), answer);
+    std::map<std::string, double> sample_counts;
+    for (const auto& [key, attribution] : attribute_samples(*round).attributions)
+      sample_counts[key.link.id.value] =
+          std::round(attribution.weight_factor * attribution.samples.size());
+    return sample_counts;
+  };
+  using Counts = std::map<std::string, double>;
+  EXPECT_EQ(attribute_round(0.7, false), (Counts{{"lossless", 20}, {"lossy", 80}}));
+  const Counts with_boundary = {{"lossless", 20}, {"lossy", 20}, {"victim", 60}};
+  EXPECT_EQ(attribute_round(1, false), with_boundary);
+  EXPECT_EQ(attribute_round(0.7, true), with_boundary);
 }
 
 TEST_F(PathReconstructionTest, ScrubberIsNoEntryForRequestersOfEitherRevision) {

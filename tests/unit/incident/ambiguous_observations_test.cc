@@ -22,13 +22,12 @@ TEST_F(AmbiguousObservationTest, KnownIssueClientsThatLoseAcksAreNamed) {
 
 // Until the mirror resumes, this equals a flood that enters on the unprobed link.
 TEST_F(AmbiguousObservationTest, KnownIssueSilentMirrorGetsTransitLimited) {
-  unprobed_ends_ = {"b-edge@b", "b-c@c"};
+  unprobed_ends_ = {"b-edge2@b"};
   start_alliance();
-  traffic_.set_mirror("b-c@b", nullptr);
-  add_flow(kFromC, 5000);
+  traffic_.set_mirror("b-edge@b", nullptr);
+  add_flow(kFromB, 5000);
   open_incident();
   run_for(2s);
-  ASSERT_TRUE(get_limited_links().contains("c-edge"));
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_limited_links().contains("a-b")), "a-b");
 }
 

@@ -55,8 +55,8 @@ TEST_F(DetourTest, KnownIssueBusyUnprobedEntryWithoutARateBalanceIsMissedBehindA
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_named_links().contains("c-edge2")), "c-edge2");
 }
 
-// Without a limit between them, only the links' mean TTLs order two entries of one member.
-TEST_F(DetourTest, KnownIssueOtherPacketsTtlsExchangeIngressAndReentry) {
+// Without a limit between them, only mean TTLs order two entries of one member.
+TEST_F(DetourTest, SignaturesTtlsOrderIngressAndReentry) {
   has_third_edge_at_d_ = true;
   policies_['d'].requesters[get_asn('a')].mode = wire::POLICY_MODE_DRY_RUN;
   add_flow({"d-edge3", "a-d", "a-victim"}, 200).spec.headers.ttl = 255;
@@ -64,7 +64,7 @@ TEST_F(DetourTest, KnownIssueOtherPacketsTtlsExchangeIngressAndReentry) {
   add_flow({"d-edge", "d-edge2", "d-edge3", "a-d", "a-victim"}, 2000).spec.headers.ttl = 30;
   open_incident();
   run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_reentries(), Names{"d-edge3"}), R"({ "d-edge" })");
+  EXPECT_EQ(get_reentries(), Names{"d-edge3"});
 }
 
 // The two paths of each pair have the same matches. Whichever entry is taken for the first, the

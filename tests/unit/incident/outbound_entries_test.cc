@@ -80,6 +80,39 @@ TEST_F(IncidentTest, StalledMirrorBehindAnUnprobedMemberLinkNamesNoOutboundLink)
   EXPECT_EQ(get_named_links(), Names{"b-edge"});
 }
 
+// The parameters are the unprobed end of b-c and the end whose mirror delivers nothing.
+class SilentMemberLinkTest
+    : public IncidentTest,
+      public testing::WithParamInterface<std::pair<const char*, const char*>> {};
+
+TEST_P(SilentMemberLinkTest, TransitIsNotLimited) {
+  unprobed_ends_ = {"b-edge@b", GetParam().first};
+  start_alliance();
+  traffic_.set_mirror(GetParam().second, nullptr);
+  add_flow(kFromC, 5000);
+  open_incident();
+  run_for(2s);
+  expect_limits_throughout({"c-edge"}, 10s);
+  add_flow(kFromB, 2000);
+  run_for(10s);
+  EXPECT_EQ(get_limited_links(), (Names{"a-b", "c-edge"}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Ends, SilentMemberLinkTest,
+                         testing::Values(std::pair("b-c@c", "b-c@b"), std::pair("b-c@b", "b-c@c")));
+
+TEST_F(IncidentTest, MemberLinkIsNotNamedFromTheHistoryOfItsPeersStalledMirrors) {
+  start_alliance();
+  for (const char* end : {"b-edge@b", "a-b@b"}) traffic_.hold_mirror(end, true);
+  run_for(1s);
+  add_flow(kFromB, 2000);
+  run_for(12s);
+  for (const char* end : {"b-edge@b", "a-b@b"}) traffic_.hold_mirror(end, false);
+  open_incident();
+  run_for(10s);
+  EXPECT_EQ(get_named_links(), Names{"b-edge"});
+}
+
 TEST_F(IncidentTest, PacketsThatAPeerSentOverAnUnprobedEndAreTransit) {
   unprobed_ends_ = {"a-edge@a", "a-b@a"};
   start_alliance();
