@@ -82,6 +82,12 @@ bool has_fallen(const RoundResult& round) {
   return offered_pps < min_pps && entering_pps >= min_pps;
 }
 
+// True if `link` has only the mean of a second that began before its probe counted the filter.
+bool may_dilute_new_flood(const LinkObservation* link) {
+  return link != nullptr && !link->rates.empty() && !link->rates.front().is_exact() &&
+         !link->rates.front().has_watched_pps();
+}
+
 void report_verdict(const std::string& incident_id, const DirectedLink& link,
                     const EntryVerdict& entry) {
   const std::string verdict = to_string(entry.verdict);
@@ -268,11 +274,16 @@ void EntryRecord::record_rates(const SampleStream& stream, const RoundOutcome& o
   const bool needs_counts =
       may_be_limited || has_dropping_rule(outcome) ||
       (stream.source == SampleSource::kVictim &&
-       (has_fallen(*outcome.result) || outcome.result->get_samples().is_partial));
-  if (flood.is_current && needs_counts &&
-      (stream.source == SampleSource::kVictim || needs_uploads)) {
+       (has_fallen(*outcome.result) || lacks_counted_packets(*outcome.result)));
+  // A new name may have no limit yet to date its flood, but the counts show that it lasts.
+  const bool is_current =
+      flood.is_current ||
+      (flood.has_new_name && stream.source == SampleSource::kVictim &&
+       !outcome.result->get_samples().is_partial && lacks_counted_packets(*outcome.result));
+  if (is_current && needs_counts && (stream.source == SampleSource::kVictim || needs_uploads)) {
     std::map<DirectedLink, double> counted_pps;
     double total_pps = 0;
+    bool has_diluted_count = false;
     for (const auto& [link, entry] : entries_) {
       const std::optional<LinkCount> count = find_count(link);
       // The victim's samples already have a sampled link's packets, as untraced ones.
@@ -282,10 +293,11 @@ void EntryRecord::record_rates(const SampleStream& stream, const RoundOutcome& o
       if (!count || is_untraced) continue;
       counted_pps[link] = count->offered_pps;
       if (entry.kind != EntryKind::kReentry) total_pps += count->offered_pps;
+      has_diluted_count |= is_named(entry) && may_dilute_new_flood(outcome.result->find_link(link));
     }
     // The samples from before the limits give better shares than counts that lag behind the flood.
     const bool are_counts_late = outcome.start_time - kCountSettlingTime < first_name_time_ &&
-                                 total_pps < kMinCountedFraction * flood.pps;
+                                 (has_diluted_count || total_pps < kMinCountedFraction * flood.pps);
     if (flood.has_new_name || !are_counts_late)
       rates_.add_round(stream.window, outcome, counted_pps);
   } else if (stream.source == SampleSource::kVictim) {
@@ -297,6 +309,27 @@ void EntryRecord::record_rates(const SampleStream& stream, const RoundOutcome& o
     rates_.add_stream(stream, find_count, flood.pps, outcome.unreached);
   }
   add_missing_rates(stream, outcome, find_count, flood.pps);
+  if (has_named_entry()) add_unnamed_rates(outcome, find_count);
+}
+
+// Another incident's rule can hide an entry's flood from the samples. That flood is still a part of
+// the total.
+void EntryRecord::add_unnamed_rates(const RoundOutcome& outcome, const CountFinder& find_count) {
+  for (const auto& [asn, report] : outcome.reports) {
+    for (const wire::LeaseStatus& lease : report.leases()) {
+      const DirectedLink link{asn, LinkId{lease.limit().link()}, lease.limit().direction()};
+      const std::optional<LinkCount> count = find_count(link);
+      const auto entry = entries_.find(link);
+      if (!count || (entry != entries_.end() && is_named(entry->second)) ||
+          lease.dropped_packet_count() == 0 ||
+          lease.limit().placement() != wire::PLACEMENT_INGRESS ||
+          link.direction != wire::DIRECTION_IN) {
+        continue;
+      }
+      const double pps = rates_.convert_count(count->offered_pps, find_count);
+      if (rates_.get_rate(link).pps < pps / 2) rates_.add_hidden_entry(link, {pps, pps});
+    }
+  }
 }
 
 // The other entries' rates stay, because `stream` may lack them or the answers that locate them.

@@ -35,6 +35,7 @@ class EntryRecord {
   void record_peers(const CountFinder& find_count);
   Peers list_peers(const DirectedLink& link, const CountFinder& find_count) const;
   void add_hidden_rates(const CountFinder& find_count);
+  void add_unnamed_rates(const RoundOutcome& outcome, const CountFinder& find_count);
   void add_missing_rates(const SampleStream& stream, const RoundOutcome& outcome,
                          const CountFinder& find_count, double flood_pps);
 

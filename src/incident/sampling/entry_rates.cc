@@ -83,6 +83,7 @@ std::map<EntryKey, double> count_delivered_packets(const EvidenceWindow::Round& 
       count +=
           weights[sample] * (key.kind == EntryKind::kReentry ? 1 : pps / entry_pps_sums[sample]);
     }
+    count *= attribution.weight_factor;
   }
   return counts;
 }
@@ -90,15 +91,18 @@ std::map<EntryKey, double> count_delivered_packets(const EvidenceWindow::Round& 
 // Returns the weight of the samples whose first entry is unknown, which have a share too.
 double count_untraced_packets(const EvidenceWindow::Round& round, std::span<const double> weights) {
   std::vector<bool> is_traced(round.result->get_sample_count());
+  double count = 0;
   for (const auto& [key, attribution] : round.attributions) {
     if (key.kind == EntryKind::kAdjacent) continue;
-    for (const uint32_t sample : attribution.samples) is_traced[sample] = true;
+    for (const uint32_t sample : attribution.samples) {
+      is_traced[sample] = true;
+      count -= (attribution.weight_factor - 1) * weights[sample];
+    }
   }
-  double count = 0;
   for (size_t sample = 0; sample < is_traced.size(); ++sample) {
     if (!is_traced[sample]) count += weights[sample];
   }
-  return count;
+  return std::max(0.0, count);
 }
 
 // Returns the sum of the counts of the first entries whose packets reenter on `link`, or of their
@@ -142,24 +146,56 @@ std::map<DirectedLink, double> get_unsampled_rates(const RoundResult& round) {
   return rates;
 }
 
-// A count covers the last second, and a flood may have begun within it. The samples' weights cover
-// their own interval, so only a rate that holds throughout that interval may replace them. Returns
-// 0 if the samples of `link` are the better estimate.
-double estimate_steady_pps(const RoundResult& round, const LinkObservation& link,
+// A count covers the last second, and a flood may have begun within it. Returns the rate of `link`
+// at the end of `round`, so that all links of a round are measured at the same time.
+double estimate_latest_pps(const RoundResult& round, const LinkObservation& link,
                            std::span<const double> weights, double counted_pps) {
   if (link.rates.empty() || link.rates.front().is_exact()) return counted_pps;
-  const double steady_pps = std::max(counted_pps, link.rates.front().watched_pps());
   const WeightedSamples& samples = round.get_samples();
-  if (samples.duration <= 1s) return steady_pps;
+  if (samples.duration <= 1s) return std::max(counted_pps, link.rates.front().watched_pps());
   const TimePoint start = samples.get_newest_time() - 1s;
   double sampled_count = 0;
   for (const uint32_t sample : link.matched_samples) {
     if (samples.samples[sample].time > start) sampled_count += weights[sample];
   }
-  return 2 * sampled_count > counted_pps ? 0 : steady_pps;
+  // The samples are more precise than an estimated count, unless a limit has dropped their packets.
+  return 2 * sampled_count > counted_pps ? sampled_count : counted_pps;
 }
 
 }  // namespace
+
+bool lacks_counted_packets(const RoundResult& round) {
+  constexpr double kMinMissingFraction = 0.05;
+  constexpr double kMaxSteadyRise = 1.25;
+  const WeightedSamples& samples = round.get_samples();
+  if (samples.is_partial || samples.samples.empty()) return samples.is_partial;
+  const double duration_s = to_seconds(samples.duration);
+  const TimePoint start = samples.get_newest_time() - 1s;
+  double total_weight = 0;
+  double latest_weight = 0;
+  for (size_t index = 0; index < samples.samples.size(); ++index) {
+    total_weight += samples.details[index].uniform_weight;
+    if (samples.samples[index].time > start) latest_weight += samples.details[index].uniform_weight;
+  }
+  // The counts of a rising flood exceed its samples on every link, each at a different instant.
+  const bool is_steady =
+      duration_s >= 2 && latest_weight <= kMaxSteadyRise * total_weight / duration_s;
+  // With fewer packets, a link can lack half of its samples by chance.
+  const double min_count =
+      total_weight * std::max(kMinMissingFraction, 3.0 * kMinGroupSampleCount /
+                                                       static_cast<double>(samples.samples.size()));
+  const auto lacks_packets = [&](const LinkObservation& link) {
+    if (link.has_transit() || link.kind == wire::LINK_KIND_SCRUBBER) return false;
+    double weight = 0;
+    for (const uint32_t sample : link.matched_samples)
+      weight += samples.details[sample].uniform_weight;
+    return (is_steady || weight == 0) &&
+           link.get_offered_pps() * duration_s > std::max(2 * weight, min_count);
+  };
+  return std::ranges::any_of(round.get_members() | std::views::values, [&](const auto& member) {
+    return std::ranges::any_of(member.links, lacks_packets);
+  });
+}
 
 void EntryRates::Tally::scale_weight(double factor) {
   duration_s *= factor;
@@ -200,7 +236,8 @@ void EntryRates::add_round(const EvidenceWindow& window, const RoundOutcome& out
       std::ranges::find(window.get_rounds(), outcome.result, &EvidenceWindow::Round::result);
   if (round == window.get_rounds().end()) return;
   const WeightedSamples& samples = outcome.result->get_samples();
-  if (samples.is_partial) counted_pps.merge(get_unsampled_rates(*outcome.result));
+  if (lacks_counted_packets(*outcome.result))
+    counted_pps.merge(get_unsampled_rates(*outcome.result));
   std::vector<double> weights = get_packet_weights(*outcome.result);
   discount_loop_passes(*round, weights);
   const auto sum_weights = [&](const std::vector<uint32_t>& indexes) {
@@ -221,7 +258,7 @@ void EntryRates::add_round(const EvidenceWindow& window, const RoundOutcome& out
     double count =
         tally.duration_s * (observation == nullptr
                                 ? pps
-                                : estimate_steady_pps(*outcome.result, *observation, weights, pps));
+                                : estimate_latest_pps(*outcome.result, *observation, weights, pps));
     if (observation != nullptr && observation->has_transit()) {
       const double matched_count = sum_weights(observation->matched_samples);
       const double transit_count = matched_count - counts.packet_count;

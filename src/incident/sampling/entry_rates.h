@@ -14,6 +14,10 @@ struct EntryRate {
 
 using CountFinder = std::function<std::optional<LinkCount>(const DirectedLink&)>;
 
+// True if the victim's samples in `round` may not represent all entries alike: a probe gave none,
+// or an edge link counts far more packets than they show.
+bool lacks_counted_packets(const RoundResult& round);
+
 class EntryRates {
  public:
   // Adds the round of `outcome`, which `window` holds. A later outcome of that round replaces it.
