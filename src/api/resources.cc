@@ -120,6 +120,16 @@ Json convert_limit(const Findings::Lease& limit) {
   return json;
 }
 
+Json convert_redirect(const Findings::Redirect& redirect) {
+  Json json = convert_lease(redirect.lease().status());
+  json["ineffective"] = redirect.lease().is_ineffective();
+  json["offered_pps"] = redirect.offered_pps();
+  json["offered_bps"] = redirect.offered_bps();
+  json["capacity_pps"] = convert_optional(redirect.has_capacity_pps(), redirect.capacity_pps());
+  json["capacity_bps"] = convert_optional(redirect.has_capacity_bps(), redirect.capacity_bps());
+  return json;
+}
+
 Json convert_rate_point(const RatePoint& point) {
   return {{"unix_s", to_unix_seconds(point.time)},
           {"offered_pps", point.offered.pps},
@@ -285,7 +295,9 @@ Json convert_incident_summary(const IncidentView& incident) {
   json["proposals"] = Json::array();
   json["capacity_fraction"] = nullptr;
   json["overload"] = nullptr;
+  json["redirect"] = nullptr;
   if (incident.is_open()) {
+    if (findings.has_redirect()) json["redirect"] = convert_redirect(findings.redirect());
     for (const Findings::Proposal& proposal : findings.proposals())
       json["proposals"].push_back(convert_proposal(incident, proposal));
     if (findings.has_capacity_fraction()) json["capacity_fraction"] = findings.capacity_fraction();

@@ -4,7 +4,7 @@
 #include <variant>
 
 #include "app/node_config.h"
-#include "dataplane/flowspec_data_plane.h"
+#include "dataplane/flowspec_config.h"
 #include "dataplane/nftables_ruleset.h"
 #include "dataplane/xdp_config.h"
 

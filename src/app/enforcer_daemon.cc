@@ -8,8 +8,10 @@
 #include "app/drop_counter_file.h"
 #include "app/enforcer_config.h"
 #include "app/enforcer_register_storage.h"
+#include "app/lease_file.h"
 #include "app/node_runtime.h"
 #include "app/previous_data_plane.h"
+#include "dataplane/flowspec_data_plane.h"
 #include "dataplane/nftables_data_plane.h"
 #include "dataplane/socket_data_plane.h"
 #include "dataplane/xdp_data_plane.h"
@@ -46,14 +48,14 @@ Result<> run_enforcer(const std::filesystem::path& config_path) {
   BIFROST_ASSIGN(EnforcerConfig config, read_toml_file(config_path).and_then(read_enforcer_config));
   BIFROST_ASSIGN(const auto runtime, NodeRuntime::create(config.node));
   AsioLoop& loop = runtime->get_loop();
-  if (auto* nftables = std::get_if<NftablesConfig>(&config.data_plane)) {
-    BIFROST_ASSIGN(nftables->boot_id, read_boot_id());
-  }
+  BIFROST_ASSIGN(const std::string boot_id, read_boot_id());
+  if (auto* nftables = std::get_if<NftablesConfig>(&config.data_plane)) nftables->boot_id = boot_id;
   PreviousDataPlane previous_data_plane(loop, config);
   const std::unique_ptr<DataPlane> data_plane = std::visit(
       [&](const auto& settings) { return create_data_plane(loop, settings); }, config.data_plane);
   DecisionFile decision_file(config.node.data_directory / "decisions");
   DropCounterFile counter_file(config.node.data_directory / "drop_counters");
+  LeaseFile lease_file(config.node.data_directory / "leases", boot_id);
   EnforcerService service(loop, runtime->get_transport(), *data_plane, config.max_rules);
   service.attach_decision_storage(
       decision_file.read_decisions(),
@@ -64,6 +66,8 @@ Result<> run_enforcer(const std::filesystem::path& config_path) {
       });
   service.attach_counter_storage(counter_file.read_counters(),
                                  std::bind_front(&DropCounterFile::write_counters, &counter_file));
+  service.attach_lease_storage(lease_file.read_leases(),
+                               std::bind_front(&LeaseFile::write_leases, &lease_file));
   EnforcerRegisterStorage register_storage(config.node.data_directory / "registers.sqlite");
   // The data plane uses the loop's background thread, and a stalled disk must delay no rule change.
   boost::asio::thread_pool register_writer(1);
