@@ -57,6 +57,8 @@ void add_manager_settings(const Scenario& scenario, const NetworkLayout& network
       entry["probe"] = to_string(network.probes.at(link->id).tls);
     config["links"].push_back(entry);
   }
+  // The gate is the default, and commit 3ceab89 rejects the setting.
+  if (!scenario.is_gated) config["verdict_policy"] = "strict";
   config["prefixes"] = scenario.get_network(network.asn).prefix_settings;
   config["policy"]["min_rate_pps"] = scenario.get_min_rate_pps();
   config["policy"]["shared_prefix_mode"] = "automatic";  // The lab's members trust each other.

@@ -82,6 +82,7 @@ class DueTimeFinder {
 
     const Selection all_packets = truth.get_traffic().select_packets(entry.filter);
     destination_peak_pps_ = find_legitimate_peak(all_packets);
+    if (scenario_.is_gated) measure_budget();
     const auto is_decoy = [&](const StreamPart& part) {
       return part.get_flow().is_attack && may_have_header_value(truth, part.get_flow());
     };
@@ -134,6 +135,41 @@ class DueTimeFinder {
   double find_legitimate_peak(const Selection& parts) const {
     return std::max(kMinPeakPps, sum_series(select_legitimate(parts), &Stream::scheduled)
                                      .find_peak(-kNever, entry_start_s_));
+  }
+
+  void measure_budget() {
+    const TrafficTruth& traffic = truth_.get_traffic();
+    const Prefix& destination = incident_.filter.destination;
+    TrafficFilter filter = entry_.filter;
+    filter.destination = destination;
+    const Selection packets = traffic.select_packets(filter);
+    load_counts_ = sum_series(packets, &Stream::scheduled);
+    const Selection clients =
+        select_legitimate(traffic.select_packets({destination, filter.vector}));
+    client_counts_ = sum_series(clients, &Stream::scheduled);
+    vector_peak_pps_ = find_legitimate_peak(clients);
+    total_peak_pps_ = find_legitimate_peak(traffic.select_packets({destination}));
+    const Selection floods = select_floods(packets);
+    const auto is_floodless = [&](const StreamPart& client) {
+      return std::ranges::none_of(floods, [&](const StreamPart& flood) {
+        return std::ranges::count(flood.stream->sides, client.stream->sides[0]) > 0;
+      });
+    };
+    floodless_counts_ = sum_series(filter_parts(clients, is_floodless), &Stream::scheduled);
+  }
+
+  // True if the destination's clients have risen, or under a tenth of them use floodless links.
+  bool may_be_crowd(int second) const {
+    return client_counts_.find_peak(second - kRetentionSeconds,
+                                    second + scenario_.name_deadline_s) > vector_peak_pps_ + 1 ||
+           floodless_counts_.get_count(second - 1) < 0.1 * vector_peak_pps_;
+  }
+
+  bool exceeds_budget(double peak_pps, int second, bool may_be_crowd = false) const {
+    return !scenario_.is_gated ||
+           vector_fraction_ * load_counts_.get_count(second - 1) >=
+               (may_be_crowd ? kFloodPeakFactor : kAboveBudgetFactor) * peak_pps +
+                   kAboveBudgetMarginPps;
   }
 
   bool has_share(double from_s, double to_s) const {
@@ -210,7 +246,8 @@ class DueTimeFinder {
   }
 
   bool shows_header_value(int second) const {
-    return entry_.has_header_value && has_earlier_record(second) &&
+    return entry_.has_header_value && exceeds_budget(vector_peak_pps_, second) &&
+           has_earlier_record(second) &&
            has_victim_history(truth_, entry_.floods, incident_.alert.asn,
                               incident_.filter.destination, second);
   }
@@ -234,6 +271,7 @@ class DueTimeFinder {
     return vector_fraction_ * counts_.get_count(second - 1) >= kFloodPeakFactor * link_peak_pps_ &&
            (!has_decoy ||
             remaining_counts_.get_count(second - 1) >= kFloodPeakFactor * destination_peak_pps_) &&
+           exceeds_budget(total_peak_pps_, second, may_be_crowd(second)) &&
            has_earlier_record(second);
   }
 
@@ -281,6 +319,13 @@ class DueTimeFinder {
   double destination_peak_pps_ = 0;
   TimeSet decoy_times_;           // Of the other floods that have a header value.
   CountSeries remaining_counts_;  // The destination's traffic without such floods.
+  // For the gate: the destination's traffic of the entry's vector, its legitimate part, and the
+  // part of that on floodless links.
+  CountSeries load_counts_;
+  CountSeries client_counts_;
+  CountSeries floodless_counts_;
+  double vector_peak_pps_ = 0;
+  double total_peak_pps_ = 0;  // Of all vectors.
 };
 
 }  // namespace

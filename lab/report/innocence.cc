@@ -1,6 +1,7 @@
 #include "lab/report/innocence.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "lab/report/distinctions.h"
 
@@ -45,6 +46,7 @@ class ProtectionFinder {
 
   const char* find_protection() const {
     if (are_handshakes_complete()) return "its handshakes were seen to complete";
+    if (scenario_.is_gated && is_within_budget()) return "the destination was within its budget";
     if (std::ranges::any_of(active_parts_, [&](const StreamPart& part) {
           return resembles_flood(truth_, part, filter_.destination);
         })) {
@@ -95,6 +97,31 @@ class ProtectionFinder {
     return find_recent_peak(parts_) <= peak_pps + 1;
   }
 
+  // The budget is also one in bits, so larger packets than the earlier ones count for more.
+  bool is_within_budget() const {
+    const TrafficTruth& traffic = truth_.get_traffic();
+    const Selection all_parts = traffic.select_packets({filter_.destination, filter_.vector});
+    const auto sizes = std::views::transform(all_parts, [](const StreamPart& part) {
+      return std::ranges::max(std::views::transform(part.stream->sample->packets, get_packet_size));
+    });
+    const auto [min_size, max_size] = std::ranges::minmax(sizes);
+    const double start_s = -scenario_.warm_up_s;
+    return std::ranges::all_of(all_parts,
+                               [&](const StreamPart& part) {
+                                 return part.get_flow().ack_loss_fraction <= kMaxCompleteAckLoss &&
+                                        is_observed(*part.stream, start_s);
+                               }) &&
+           std::ranges::all_of(victims_, [&](Asn victim) {
+             const auto probes = list_probes(scenario_, *active_parts_[0].stream, victim);
+             const double end_s = find_history_end(truth_, filter_.destination);
+             return has_history(truth_, probes.back(), end_s, time_s_) &&
+                    find_recent_peak(all_parts) * double(max_size) / double(min_size) <
+                        kWithinBudgetFactor *
+                            compute_earlier_peak(truth_, select_legitimate(all_parts),
+                                                 probes.back(), filter_.destination, time_s_);
+           });
+  }
+
   bool is_outside_signatures() const {
     const TrafficTruth& traffic = truth_.get_traffic();
     const auto select_recent_floods = [&](const TrafficFilter& filter) {
@@ -108,6 +135,7 @@ class ProtectionFinder {
       return std::ranges::any_of(select_recent_floods(filter), [&](const StreamPart& part) {
         // A backlog may still hold all of the flood's packets.
         return is_observed(*part.stream, time_s_ - kEvidenceSeconds) &&
+               part.get_flow().count_packets(time_s_ - kEvidenceSeconds, time_s_ - 1) > 0 &&
                part.stream->scheduled.sum_counts(time_s_ - kEvidenceSeconds, time_s_ - 1) > 0;
       });
     });

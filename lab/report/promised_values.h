@@ -40,6 +40,12 @@ inline constexpr double kMaxPeakRise = 4;
 inline constexpr double kPeakRiseSeconds = 3600;
 inline constexpr double kMinPeakPps = 5;
 
+// With the gate: the multiples of the destination's earlier peak below which L2 applies, and from
+// which L4 (b) and (c) do.
+inline constexpr double kWithinBudgetFactor = 1.5;
+inline constexpr double kAboveBudgetFactor = 2.5;
+inline constexpr double kAboveBudgetMarginPps = 50;
+
 inline constexpr double kDefaultToleratedShare = 0.005;
 inline constexpr double kMaxClientLoss = 0.05;
 

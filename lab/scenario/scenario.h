@@ -186,6 +186,8 @@ struct Scenario {
   double name_deadline_s = 10;
   double limit_deadline_s = 30;
   double victim_answer_pps = 5000;  // For each destination address.
+  // The checker applies the promises of the managers' policy.
+  bool is_gated = false;
   double background_mean_pps = 0;
   double background_zipf_exponent = 0.8;
   uint32_t background_destination_count = 16;  // For each direction of each link.

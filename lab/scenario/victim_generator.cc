@@ -119,6 +119,7 @@ class VictimScenarioBuilder {
             {"warm_up_s", kLearningSeconds},
             {"rate_scale", rate_scale_},
             {"victim_answer_pps", 1e9},
+            {"verdict_policy", "gated"},
             {"handshakes", !case_.is_asymmetric},
             {"networks", build_networks()},
             {"links", build_links()},

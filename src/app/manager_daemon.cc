@@ -25,7 +25,7 @@ void apply_settings(const ManagerConfig& config, Manager& manager) {
   manager.get_probes().set_links(config.links);
   // This also ends the leases of removed links.
   manager.get_orders().set_policy(config.policy);
-  manager.get_incidents().set_prefix_settings(config.prefixes);
+  manager.get_incidents().set_prefix_settings(config.prefixes, config.verdict_policy);
 }
 
 // A removed enforcer stays a peer until a restart, so that its leases can be ended.
@@ -79,7 +79,7 @@ Result<> run_manager(const std::filesystem::path& config_path) {
   BIFROST_ASSIGN(const auto storage, open_sqlite_storage(data_directory / "events.sqlite"));
   Manager manager({loop, transport, roster, roster_loader->get_signer(), *storage}, config.links,
                   config.policy);
-  manager.get_incidents().set_prefix_settings(config.prefixes);
+  manager.get_incidents().set_prefix_settings(config.prefixes, config.verdict_policy);
   BIFROST_ASSIGN(const auto api, ApiServer::start(config.api, loop, manager));
   LeaseSampler lease_sampler(manager);
   BIFROST_TRY(manager.start());

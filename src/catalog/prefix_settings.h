@@ -13,8 +13,6 @@
 
 namespace bifrost {
 
-inline constexpr wire::VerdictPolicy kDefaultVerdictPolicy = wire::VERDICT_POLICY_STRICT;
-
 // The scrubber to which the member redirects a flooded destination. It has at least one capacity.
 struct ScrubberSettings {
   LinkId link;

@@ -27,6 +27,8 @@ constexpr double kMaxIdleCeilingPps = 40;
 constexpr double kMaxSharedPeakRatio = 4;
 // Sampling errors put the rate of a group's clients above that of all its SYNs by less than this.
 constexpr double kMaxClientRateError = 2;
+// A link without a completed handshake has at most this part of the clients, unless they may hide.
+constexpr double kMaxUnseenClientFraction = 0.05;
 
 using Judgement = std::pair<wire::Verdict, wire::VerdictReason>;
 
@@ -255,7 +257,10 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
   const bool is_whole_vector = !rule.filter.source_port && !rule.filter.destination_port;
   const bool is_bounded =
       exceeds_ceiling(traffic, group) || (traffic.has_transit && client_pps > 0);
-  const double unseen_pps = is_whole_vector && is_bounded ? ceiling_pps : kCeilingMarginPps;
+  double unseen_pps = is_whole_vector && is_bounded ? ceiling_pps : kCeilingMarginPps;
+  // The destination's ceiling stands in for the link's, but its clients are seen on other links.
+  if (!traffic.ceiling_pps && knows_clients && !group.may_hide_clients)
+    unseen_pps = std::max<double>(kCeilingMarginPps, kMaxUnseenClientFraction * unseen_pps);
   rule.retransmitted_pps = std::max({allowance_pps, served_pps, unseen_pps});
   rule.rate_pps = allowance_pps + share_pps;
   if (knows_clients) {

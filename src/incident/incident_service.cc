@@ -204,8 +204,9 @@ void IncidentService::reply_to_change(const Result<>& result, const std::string&
   });
 }
 
-void IncidentService::set_prefix_settings(std::vector<PrefixSettings> entries) {
-  supervisor_.set_prefix_settings(std::move(entries));
+void IncidentService::set_prefix_settings(std::vector<PrefixSettings> entries,
+                                          wire::VerdictPolicy verdict_policy) {
+  supervisor_.set_prefix_settings(std::move(entries), verdict_policy);
   schedule_update(0s);
 }
 

@@ -60,7 +60,9 @@ class IncidentService {
   // Open incidents, then the most recently closed ones; each group newest first.
   std::vector<IncidentView> list_incidents() const;
 
-  void set_prefix_settings(std::vector<PrefixSettings> entries);
+  // `verdict_policy` applies where no entry has one.
+  void set_prefix_settings(std::vector<PrefixSettings> entries,
+                           wire::VerdictPolicy verdict_policy = wire::VERDICT_POLICY_STRICT);
   const std::vector<PrefixSettings>& get_prefix_settings() const {
     return supervisor_.get_prefix_settings();
   }

@@ -459,7 +459,7 @@ IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incide
           .link_capacity = prefix.link_capacity,
           .exempt_sources = std::move(prefix.exempt_sources),
           .mode = prefix.mode.value_or(wire::REQUESTER_MODE_AUTOMATIC),
-          .verdict_policy = prefix.verdict_policy.value_or(kDefaultVerdictPolicy),
+          .verdict_policy = prefix.verdict_policy.value_or(verdict_policy_),
           .scrubber = std::move(prefix.scrubber),
           .other_scrubbed_rate = {scrubbed.pps},
           .other_scrubbed_line_rate = {scrubbed.line_bps},

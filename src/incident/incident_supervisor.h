@@ -21,8 +21,10 @@ class IncidentSupervisor {
                      const EventLog& log, const IncidentCatalog& catalog,
                      std::function<void()> on_findings);
 
-  void set_prefix_settings(std::vector<PrefixSettings> entries) {
+  void set_prefix_settings(std::vector<PrefixSettings> entries,
+                           wire::VerdictPolicy verdict_policy) {
     prefix_settings_ = std::move(entries);
+    verdict_policy_ = verdict_policy;
   }
   const std::vector<PrefixSettings>& get_prefix_settings() const { return prefix_settings_; }
 
@@ -84,6 +86,7 @@ class IncidentSupervisor {
   const IncidentCatalog& catalog_;
   std::function<void()> on_findings_;
   std::vector<PrefixSettings> prefix_settings_;
+  wire::VerdictPolicy verdict_policy_ = wire::VERDICT_POLICY_STRICT;
   ReplicaSet replica_set_;
   IncidentCloser closer_;
   FindingsRecorder findings_recorder_{loop_, catalog_};

@@ -143,7 +143,8 @@ ManagerProcess::ManagerProcess(World& world, Host& host, std::shared_ptr<const R
                make_policy(world.scenario, host.node.asn)),
       calls_(loop, manager_.get_log(), manager_.get_registers()) {
   manager_.get_incidents().set_prefix_settings(
-      make_prefix_settings(world.scenario.get_network(host.node.asn)));
+      make_prefix_settings(world.scenario.get_network(host.node.asn)),
+      world.scenario.is_gated ? wire::VERDICT_POLICY_GATED : wire::VERDICT_POLICY_STRICT);
   if (const Result<> result = manager_.start(); !result)
     throw std::runtime_error(result.error().message);
 }

@@ -22,6 +22,7 @@ struct Options {
   uint64_t timing_count = 1;
   ScheduleFamily family = ScheduleFamily::kDefault;
   std::optional<Mutant> mutant;
+  bool is_gated = false;
   std::filesystem::path list_file;
   bool plays_list = false;
   bool updates_list = false;
@@ -79,6 +80,7 @@ Result<lab::Json> build_document(const Options& options, const RunId& run) {
   } else {
     BIFROST_ASSIGN(document, lab::load_json(options.scenario_file));
   }
+  if (options.is_gated) document["verdict_policy"] = "gated";
   document["seed"] = run.seed + (run.timing << 32);
   return Result<lab::Json>(tl::in_place, std::move(document));
 }
@@ -217,6 +219,8 @@ int main(int argc, char** argv) {
       ->excludes("--shrink");
   app.add_option("--schedule-list", options.list_file,
                  "File of schedules that have failed. Its expected failures must occur");
+  app.add_flag("--gated", options.is_gated, "Play and check the gate instead of the strict policy")
+      ->excludes("--schedule-list");
   app.add_flag("--listed", options.plays_list, "Play the schedules of --schedule-list")
       ->needs("--schedule-list");
   app.add_flag("--update-list", options.updates_list, "Record the results in --schedule-list")

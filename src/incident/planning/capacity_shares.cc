@@ -82,7 +82,7 @@ FloodFigures share_capacity(FloodFigures figures, const VictimCapacity& capacity
         flood_pps / (vector_pps > 0 ? std::min(flood_pps, vector_pps) : flood_pps);
   }
   if (capacity.line_rate && inseparable.total.line_bps > 0 &&
-      (available_pps || capacity.serves_line_rate(vector))) {
+      (available_pps || capacity.is_bounded_by_link(vector))) {
     const double line_pps = (used_fraction * capacity.line_rate->bps - unlimited.line_bps) *
                             inseparable.total.pps / inseparable.total.line_bps;
     available_pps = std::min(available_pps.value_or(INFINITY), line_pps);

@@ -14,19 +14,21 @@ double LinkLoad::get_growth() const {
   return (unproven_pps + proven_pps) / std::max(1.0, get_earlier_peak_pps(ceiling_pps));
 }
 
-double find_common_growth(const LinkLoads& loads) {
+double find_common_growth(const LinkLoads& loads, double peak_pps) {
   // Rerouting may have taken the clients from a small link.
   constexpr double kMaxIgnoredFraction = 0.05;
   std::multimap<double, double> peaks_by_growth;
   double total_peak_pps = 0;
   for (const LinkLoad& load : loads | std::views::values) {
-    const double peak_pps = get_earlier_peak_pps(load.ceiling_pps);
-    peaks_by_growth.emplace(load.get_growth(), peak_pps);
-    total_peak_pps += peak_pps;
+    const double link_peak_pps = get_earlier_peak_pps(load.ceiling_pps);
+    peaks_by_growth.emplace(load.get_growth(), link_peak_pps);
+    total_peak_pps += link_peak_pps;
   }
+  if (peak_pps > total_peak_pps)
+    peaks_by_growth.emplace(0, peak_pps - std::exchange(total_peak_pps, peak_pps));
   double ignored_pps = 0;
-  for (const auto& [growth, peak_pps] : peaks_by_growth) {
-    ignored_pps += peak_pps;
+  for (const auto& [growth, link_peak_pps] : peaks_by_growth) {
+    ignored_pps += link_peak_pps;
     if (ignored_pps > kMaxIgnoredFraction * total_peak_pps) return std::max(1.0, growth);
   }
   return 1;

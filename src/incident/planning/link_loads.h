@@ -26,7 +26,8 @@ using LinkLoads = std::map<DirectedLink, LinkLoad>;
 
 // Returns the growth that the links with 95% of the earlier traffic have reached, or 1 if it is
 // less.
-double find_common_growth(const LinkLoads& loads);
+// The part of the destination's `peak_pps` that `loads` lacks has not grown.
+double find_common_growth(const LinkLoads& loads, double peak_pps);
 
 // Returns the growth of the links that need no rule, or 1 if it is less.
 double measure_client_growth(const LinkLoads& loads);

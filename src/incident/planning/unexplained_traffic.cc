@@ -40,7 +40,9 @@ double measure_unexplained_traffic(const PlanInput& input, const Verdicts& verdi
       if (entry.key.kind != EntryKind::kIngress) continue;
       const auto judged = verdicts.entries.find(entry.key.link);
       // The entry's verdict may be that of another group.
-      const bool is_decided = (judged->second.verdict != wire::VERDICT_UNDECIDED ||
+      // Further samples may show that a possible crowd saturates a service.
+      const bool is_decided = judged->second.reason != wire::VERDICT_REASON_POSSIBLE_CROWD &&
+                              (judged->second.verdict != wire::VERDICT_UNDECIDED ||
                                find_proposal_reason(judged->second.reason)) &&
                               entry.traffic[index].sample_count >= kMinGroupSampleCount;
       if ((!is_decided || needs_more_handshakes(entry.traffic[index])) &&

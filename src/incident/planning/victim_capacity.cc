@@ -7,6 +7,16 @@
 namespace bifrost {
 namespace {
 
+TrafficRate get_vector_rate(const std::map<Vector, TrafficRate>& rates, Vector vector) {
+  const auto rate = rates.find(vector);
+  return rate == rates.end() ? TrafficRate{} : rate->second;
+}
+
+// Returns `rate` in packets of the mean size of `normal`, if those are more.
+double get_equivalent_pps(TrafficRate rate, TrafficRate normal) {
+  return std::max(rate.pps, normal.pps > 0 ? rate.line_bps * normal.pps / normal.line_bps : 0);
+}
+
 template <typename Predicate>
 TrafficRate sum_group_rates(std::span<const TrafficGroup> groups,
                             std::span<const TrafficRate> rates, Predicate is_selected) {
@@ -39,9 +49,14 @@ bool VictimCapacity::has_packet_rate(const TrafficGroup& group) const {
   return packet_rate && (group.ceiling_pps.value_or(0) - kCeilingMarginPps) / 2 < packet_rate->pps;
 }
 
-bool VictimCapacity::serves_line_rate(Vector vector) const {
-  return line_rate && vector != wire::VECTOR_TCP_SYN &&
-         (vector != wire::VECTOR_UDP || !has_udp_service);
+TrafficRate VictimCapacity::sum_normal_traffic() const {
+  return background + get_vector_rate(normal_rates, wire::VECTOR_ANY);
+}
+
+bool VictimCapacity::is_bounded_by_link(Vector vector) const {
+  constexpr double kMinVectorFraction = 0.01;
+  return vector != wire::VECTOR_TCP_SYN && (vector != wire::VECTOR_UDP || !has_udp_service) &&
+         get_vector_rate(normal_rates, vector).pps >= kMinVectorFraction * sum_normal_traffic().pps;
 }
 
 std::optional<double> VictimCapacity::get_line_fraction(TrafficRate rate) const {
@@ -61,18 +76,17 @@ void VictimCapacity::apply_profile(const VictimProfile& profile, const TrafficFi
   peak_syn_answer_pps = profile.peak_answered_pps;
   background = {};
   normal_rates.clear();
+  background_rates.clear();
   std::map<std::optional<uint16_t>, double> udp_port_pps;
   for (const ObservedPacket& packet : profile.normal.packets) {
     const auto rate = TrafficRate::from_packets(packet.weight_pps, packet.input.get_packet_size());
-    if (!packet.fits(filter)) {
-      background += rate;
-      continue;
-    }
+    const bool is_matched = packet.fits(filter);
+    if (!is_matched) background += rate;
     for (int vector = 0; vector < wire::Vector_ARRAYSIZE; ++vector) {
       if (matches_vector(packet.input, static_cast<Vector>(vector)))
-        normal_rates[static_cast<Vector>(vector)] += rate;
+        (is_matched ? normal_rates : background_rates)[static_cast<Vector>(vector)] += rate;
     }
-    if (matches_vector(packet.input, wire::VECTOR_UDP))
+    if (is_matched && matches_vector(packet.input, wire::VECTOR_UDP))
       udp_port_pps[packet.input.get_destination_port()] += rate.pps;
   }
   has_udp_service = std::ranges::any_of(udp_port_pps, [&](const auto& element) {
@@ -111,8 +125,8 @@ std::optional<double> get_budget_fraction(const VictimCapacity& capacity,
   const TrafficRate vector_rate = sum_group_rates(groups, rates, [&](const TrafficGroup& each) {
     return each.plain_filter == group.plain_filter;
   });
-  const std::optional<double> line_fraction =
-      capacity.get_line_fraction(sum_group_rates(groups, rates, is_any));
+  const TrafficRate total_rate = sum_group_rates(groups, rates, is_any);
+  const std::optional<double> line_fraction = capacity.get_line_fraction(total_rate);
   std::optional<double> packet_fraction;
   if (capacity.has_packet_rate(group)) {
     packet_fraction =
@@ -123,17 +137,22 @@ std::optional<double> get_budget_fraction(const VictimCapacity& capacity,
   }
   const std::optional<double> fraction = std::max(line_fraction, packet_fraction);
   // One capacity does not bound the other, but an inseparable group's rule would pass it anyway.
-  const bool is_passed = packet_fraction || capacity.serves_line_rate(vector);
+  const bool is_passed = packet_fraction || (line_fraction && capacity.is_bounded_by_link(vector));
   if (is_separable(group) ? line_fraction && packet_fraction : is_passed) return fraction;
   if (!group.ceiling_pps) return std::nullopt;
-  double equivalent_pps = vector_rate.pps;
-  if (const auto normal = capacity.normal_rates.find(vector);
-      normal != capacity.normal_rates.end() && normal->second.pps > 0) {
-    equivalent_pps = std::max(equivalent_pps,
-                              vector_rate.line_bps * normal->second.pps / normal->second.line_bps);
+  // A ceiling also covers the vector's ports that the incident lacks.
+  const TrafficRate other_ports = get_vector_rate(capacity.background_rates, vector);
+  double ceiling_fraction =
+      get_equivalent_pps(vector_rate + other_ports,
+                         get_vector_rate(capacity.normal_rates, vector) + other_ports) /
+      std::max(1.0, *group.ceiling_pps);
+  if (const TrafficRate normal = capacity.sum_normal_traffic();
+      !is_separable(group) && normal.pps > 0 && capacity.is_bounded_by_link(vector)) {
+    ceiling_fraction =
+        std::min(ceiling_fraction,
+                 get_equivalent_pps(total_rate + capacity.background, normal) / (2 * normal.pps));
   }
-  return std::max(fraction.value_or(0),
-                  equivalent_pps / std::max(1.0, client_growth * *group.ceiling_pps));
+  return std::max(fraction.value_or(0), ceiling_fraction / client_growth);
 }
 
 std::vector<TrafficRate> remove_separable_rates(std::span<const TrafficGroup> groups,

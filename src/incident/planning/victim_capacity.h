@@ -32,16 +32,20 @@ struct VictimCapacity {
   ServiceCapacities services;
   std::optional<double> peak_syn_answer_pps;
   std::map<Vector, TrafficRate> normal_rates;  // The profile's means within the incident's filter.
-  bool has_udp_service = false;                // Most normal UDP packets go to one port.
+  std::map<Vector, TrafficRate> background_rates;  // The parts of `background`.
+  bool has_udp_service = false;                    // Most normal UDP packets go to one port.
 
-  // Sets `background`, `normal_rates`, `peak_syn_answer_pps` and `has_udp_service`.
+  // Sets all members but the operator's and `services`.
   void apply_profile(const VictimProfile& profile, const TrafficFilter& filter);
 
   // False if the vector's earlier peak exceeds `packet_rate`, which then describes another service.
   bool has_packet_rate(const TrafficGroup& group) const;
-  // True if `line_rate` alone says how much of `vector` the victim can serve. A service does not
-  // handle as many SYNs or datagrams as its link carries.
-  bool serves_line_rate(Vector vector) const;
+  // Returns the destination's normal traffic of all vectors.
+  TrafficRate sum_normal_traffic() const;
+  // True if the victim's link alone bounds how much of `vector` it should receive. A service does
+  // not handle as many SYNs or datagrams as its link carries, and a link that is full of a rare
+  // vector's flood endangers far more clients than it spares.
+  bool is_bounded_by_link(Vector vector) const;
   // Returns the part of `line_rate` that `rate` and the background take.
   std::optional<double> get_line_fraction(TrafficRate rate) const;
   // Returns the part of `packet_rate`, or of the rate at which the victim has left requests
@@ -55,7 +59,8 @@ std::vector<TrafficRate> measure_group_rates(std::span<const TrafficGroup> group
                                              std::span<const LimitedTraffic> limited);
 
 // Returns the load as a multiple of the budget of the group at `index`: the known capacities,
-// or else the ceiling of its vector at its normal packet size. Absent if neither is known. `rates`
+// or else the ceiling of its vector at its normal packet size, or twice all normal traffic if only
+// the link bounds an inseparable group. Absent if none is known. `rates`
 // has one element per group. `client_growth` multiplies the ceiling.
 std::optional<double> get_budget_fraction(const VictimCapacity& capacity,
                                           std::span<const TrafficGroup> groups,

@@ -86,25 +86,40 @@ void measure_group_loads(const PlanInput& input, const SampleStream& stream, Vic
   }
 }
 
+// Returns the rates that the victim's groups would have if their rules removed the separable
+// floods, and held every other link to `max_growth`.
+std::vector<TrafficRate> cap_group_rates(std::span<const TrafficGroup> groups,
+                                         const VictimLoad& load, double max_growth) {
+  std::vector<TrafficRate> rates =
+      remove_separable_rates(groups, load.group_rates.at(SampleSource::kVictim));
+  for (size_t index = 0; index < groups.size(); ++index) {
+    const auto loads = load.link_loads.find(groups[index].filter);
+    if (loads == load.link_loads.end() || groups[index].is_proven) continue;
+    const double removed_pps =
+        sum_capped_pps(loads->second, INFINITY) - sum_capped_pps(loads->second, max_growth);
+    rates[index] = rates[index] * (1 - removed_pps / std::max(1.0, rates[index].pps));
+  }
+  return rates;
+}
+
 // The links with the highest growth get rules first, until the rest fit into the budget.
 void find_crowded_links(const PlanInput& input, size_t index, const LinkLoads& loads,
                         VictimLoad& load) {
   const std::vector<TrafficGroup>& groups = input.streams.front()->found_groups;
-  std::vector<TrafficRate> rates =
-      remove_separable_rates(groups, load.group_rates.at(SampleSource::kVictim));
-  const TrafficRate rate = rates[index];
-  const double traced_pps = sum_capped_pps(loads, INFINITY);
-  const double client_growth = std::min(find_common_growth(loads), kMaxCrowdGrowth / 2);
+  const double client_growth =
+      std::min(find_common_growth(loads, get_earlier_peak_pps(groups[index].ceiling_pps)),
+               kMaxCrowdGrowth / 2);
   std::multimap<double, DirectedLink> links_by_growth;
   for (const auto& [link, link_load] : loads) links_by_growth.emplace(link_load.get_growth(), link);
-  for (const auto& [growth, link] : links_by_growth) {
-    const double removed_pps = traced_pps - sum_capped_pps(loads, growth);
-    rates[index] = rate * (1 - removed_pps / std::max(1.0, rate.pps));
-    if (growth >= kMaxCrowdGrowth ||
-        !is_within_budget(get_budget_fraction(input.capacity, groups, rates, index, client_growth)))
-      return;
+  std::vector<std::pair<double, DirectedLink>> links(links_by_growth.begin(),
+                                                     links_by_growth.lower_bound(kMaxCrowdGrowth));
+  const auto end = std::ranges::partition_point(links, [&](const auto& element) {
+    return is_within_budget(get_budget_fraction(input.capacity, groups,
+                                                cap_group_rates(groups, load, element.first), index,
+                                                client_growth));
+  });
+  for (const DirectedLink& link : std::ranges::subrange(links.begin(), end) | std::views::values)
     load.crowded_links.insert({link, groups[index].filter});
-  }
 }
 
 // True if the group's traffic on the link neither has an active rule nor is about to get one.

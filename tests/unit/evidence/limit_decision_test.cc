@@ -181,6 +181,14 @@ TEST(LimitDecisionTest, RetransmittedClassCoversCeilingUnlessItIncludesTheFlood)
   EXPECT_EQ(decide_limit(traffic, make_handshake_group(), {}, kAllLayers).retransmitted_pps, 20);
 }
 
+TEST(LimitDecisionTest, RetransmittedClassOfALinkWithoutCeilingLacksTheOtherLinksClients) {
+  TrafficGroup group = make_handshake_group();
+  group.ceiling_pps = 1000;
+  EXPECT_EQ(decide_limit(make_syn_traffic(0, 5000), group, {}, kAllLayers).retransmitted_pps, 50);
+  group.may_hide_clients = true;
+  EXPECT_EQ(decide_limit(make_syn_traffic(0, 5000), group, {}, kAllLayers).retransmitted_pps, 1000);
+}
+
 TEST(LimitDecisionTest, OneClientSampleDoesNotLiftLimitOfIdleLink) {
   const auto get_rate_pps = [](uint32_t client_pps) {
     LinkTraffic traffic = make_syn_traffic(client_pps, 4000);

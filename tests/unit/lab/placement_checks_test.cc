@@ -72,6 +72,27 @@ TEST_F(InnocenceTest, FloodsHeaderValueProtectsACrowdUnderEightTimesThePeak) {
   EXPECT_FALSE(is_protected());
 }
 
+TEST_F(InnocenceTest, FloodInABacklogProtectsNoCrowd) {
+  scenario_["handshakes"] = false;
+  scenario_["flows"][0].update({{"source_port", 7}, {"backlog", {{"start_s", 0}, {"stop_s", 10}}}});
+  add_crowd(300, 6);
+  events_["innocent"]["t_s"] = 11.3;
+  EXPECT_TRUE(is_protected());
+  events_["innocent"]["t_s"] = 10.3;
+  EXPECT_EQ(list_broken_promises().count("L2"), 0);
+}
+
+TEST_F(InnocenceTest, GateProtectsANewServiceWithinTheBudget) {
+  scenario_["flows"][1]["vector"] = events_["innocent"]["vector"] = "udp";
+  scenario_["alerts"][0].erase("vector");
+  add_crowd(45, 6).update({{"vector", "udp"}, {"destination_port", 3478}});
+  EXPECT_FALSE(is_protected());
+  scenario_["verdict_policy"] = "gated";
+  EXPECT_TRUE(is_protected());
+  scenario_["flows"][2]["pps"] = 55;
+  EXPECT_FALSE(is_protected());
+}
+
 TEST_F(InnocenceTest, TrafficWithANewHeaderValueOrFailingHandshakesIsInTheBand) {
   scenario_["flows"][0]["source_port"] = 7;
   scenario_["flows"][1].update({{"handshakes", false}, {"source_prefixes", {"45.12.0.0/19"}}});

@@ -56,6 +56,26 @@ TEST_F(ProgressTest, RateNeedsTenTimesThePeakAndTenRecordedSeconds) {
   EXPECT_FALSE(is_due());
 }
 
+TEST_F(ProgressTest, GateNeedsFailedHandshakesOrAnExceededBudget) {
+  scenario_["verdict_policy"] = "gated";
+  get_flood().update({{"pps", 1500}, {"source_port", 7}});
+  add_flow(1000, {"a-edge", "a-victim"});
+  EXPECT_TRUE(is_due());
+  scenario_["handshakes"] = false;
+  EXPECT_FALSE(is_due());
+  get_flood()["pps"] = 1600;
+  EXPECT_TRUE(is_due());
+  // Without a header value, the clients' ACKs count toward the peak too.
+  get_flood().erase("source_port");
+  EXPECT_FALSE(is_due());
+  get_flood()["pps"] = 4100;
+  EXPECT_TRUE(is_due());
+  add_flow(100, {"a-edge", "a-victim"})["start_s"] = 6;
+  EXPECT_FALSE(is_due());
+  get_flood()["pps"] = 19'000;
+  EXPECT_TRUE(is_due());
+}
+
 TEST_F(ProgressTest, RateDoesNotCountWhereOnlyTheClientsAnswersAreVisible) {
   get_flood()["handshakes"] = false;
   add_flow(100, {"a-edge", "a-victim"});

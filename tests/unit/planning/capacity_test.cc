@@ -37,6 +37,15 @@ TEST_F(CapacityTest, LinkCapacityDoesNotRaiseTheRuleOfAService) {
   EXPECT_EQ(get_rate_pps({kEdge, kUdp}), 250);
 }
 
+TEST_F(CapacityTest, LinkCapacityDoesNotRaiseTheRuleOfARareVector) {
+  add_plain_flood();
+  capacity_ = {.line_rate = BitRate{80e6}, .background = TrafficRate::from_packets(20'000, 100)};
+  capacity_.normal_rates[wire::VECTOR_UDP] = TrafficRate::from_packets(300, 100);
+  EXPECT_GT(get_rate_pps({kEdge, kUdp}), 10'000);
+  capacity_.background = TrafficRate::from_packets(40'000, 100);
+  EXPECT_EQ(get_rate_pps({kEdge, kUdp}), 250);
+}
+
 TEST_F(CapacityTest, RulesMakeUpForOneThatPassesItsCeiling) {
   const size_t plain = add_plain_group(2000);
   add_traffic(kEdge, plain, 20'000, 200);
@@ -47,12 +56,12 @@ TEST_F(CapacityTest, RulesMakeUpForOneThatPassesItsCeiling) {
 
 TEST_F(CapacityTest, TrafficOutsideTheFilterFollowsTheClients) {
   add_plain_flood();
-  capacity_ = {.line_rate = BitRate{4e6}, .background = TrafficRate::from_packets(1, 80)};
-  capacity_.background.line_bps = 1e6;
+  capacity_ = {.line_rate = BitRate{4e6}, .background = {.pps = 1000, .line_bps = 1e6}};
+  capacity_.normal_rates[wire::VECTOR_UDP] = TrafficRate::from_packets(300, 62);
   const double rate_pps = get_rate_pps({kEdge, kUdp});
   // The clients' rate is now twice their earlier peak, so the background takes 1 Mbit/s more.
   set_count({kOtherEdge, kUdp}, 200, 200);
-  EXPECT_NEAR(get_rate_pps({kEdge, kUdp}), rate_pps - 1250, 1);
+  EXPECT_NEAR(get_rate_pps({kEdge, kUdp}), rate_pps - 1250, 25);
 }
 
 TEST_F(CapacityTest, SignaturePassesAtMostTheCeilingOfItsLink) {

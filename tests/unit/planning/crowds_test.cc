@@ -56,12 +56,30 @@ TEST_F(GatedCrowdTest, RiseOfOneLinkIsLimited) {
   EXPECT_EQ(list_plain_rules(), std::set{kEdge});
 }
 
+TEST_F(GatedCrowdTest, LinksWithoutSamplesHaveNotRisen) {
+  add_traffic(kEdge, add_plain_group(kVictimCeilingPps), 7500, kLinkCeilingPps);
+  EXPECT_EQ(list_plain_rules(), std::set{kEdge});
+}
+
 TEST_F(GatedCrowdTest, CrowdBesideACopyingFloodIsServedFirst) {
   add_plain_traffic({30'000, 2500, 2500});
   EXPECT_EQ(list_plain_rules(), std::set{kEdge});
   capacity_.packet_rate = PacketRate{10'000};
   EXPECT_EQ(list_plain_rules(), std::set{kEdge});
   EXPECT_NEAR(get_plan().limits.at({kEdge, kUdp}).limit.rate_pps(), 4000, 1);
+}
+
+TEST_F(GatedCrowdTest, CopyingFloodOfAnotherVectorDoesNotCondemnACrowd) {
+  const TrafficFilter icmp{kUdp.destination, wire::VECTOR_ICMP};
+  stream_.groups.push_back({.filter = icmp, .plain_filter = icmp, .ceiling_pps = 220});
+  stream_.groups[add_plain_group(kVictimCeilingPps)].is_overlapped = false;
+  add_traffic(kEdge, 0, 50'000, 220);
+  set_count({kEdge, kUdp}, 0, kLinkCeilingPps);
+  for (const DirectedLink& link : {kEdge, kOtherEdge, kThirdEdge})
+    add_traffic(link, 1, 3000, kLinkCeilingPps);
+  capacity_.line_rate = BitRate{16e6};
+  EXPECT_EQ(list_plain_rules(), std::set<DirectedLink>());
+  EXPECT_TRUE(get_plan().limits.contains({kEdge, icmp}));
 }
 
 // A flood with a signature, and beside it other traffic of four times the victim's earlier peak.

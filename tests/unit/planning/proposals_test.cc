@@ -55,6 +55,25 @@ TEST_F(GateTest, LargePacketsExceedTheBudgetBelowTheCeiling) {
   EXPECT_EQ(get_plan().limits.size(), 1);
 }
 
+TEST_F(GateTest, PortsOutsideTheIncidentCountAgainstTheCeiling) {
+  add_traffic(kEdge, add_signature_group(123, 4000), 3000, 4000);
+  EXPECT_EQ(get_plan().limits.size(), 0);
+  capacity_.background_rates[wire::VECTOR_UDP] = TrafficRate::from_packets(2000, 100);
+  EXPECT_EQ(get_plan().limits.size(), 1);
+}
+
+TEST_F(GateTest, BudgetOfAVectorWithoutAServiceIsTwiceAllTraffic) {
+  const size_t plain = add_plain_group(4000);
+  add_traffic(kEdge, plain, 5000, 400);
+  add_traffic(kOtherEdge, plain, 1800, 3600);
+  capacity_.normal_rates[wire::VECTOR_UDP] = capacity_.normal_rates[wire::VECTOR_ANY] =
+      TrafficRate::from_packets(2000, 100);
+  capacity_.background = TrafficRate::from_packets(4000, 100);
+  EXPECT_EQ(get_plan().limits.size(), 0);
+  capacity_.has_udp_service = true;
+  EXPECT_EQ(get_plan().limits.size(), 1);
+}
+
 TEST_F(GateTest, FailedHandshakesNeedNoBudget) {
   const size_t plain = add_plain_group(4000);
   stream_.groups[plain].uses_handshakes = true;
