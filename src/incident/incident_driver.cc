@@ -141,7 +141,11 @@ void IncidentDriver::resume_steps() {
 
 void IncidentDriver::run_step() {
   const TimePoint now = loop_.now();
-  if (callbacks_.is_suspended()) return schedule_step(now + kSuspendedRetryDelay);
+  if (callbacks_.is_suspended()) {
+    // An isolated replica refuses alerts and suspends their drivers, until has_contact() again.
+    if (!has_contact()) poll_victim();
+    return schedule_step(now + kSuspendedRetryDelay);
+  }
   reconcile_limits();
   scheduler_.advance_time();
   for (SampleStream* stream : streams_.all) stream->window.advance_time(now);
@@ -158,11 +162,14 @@ void IncidentDriver::run_step() {
     return;
   }
   if (now >= status_round_time) return start_status_round();
-  if (now >= next_poll_time_) {
-    next_poll_time_ = now + kPollInterval;
-    if (!monitor_.is_measuring()) measure_victim(nullptr);
-  }
+  poll_victim();
   schedule_step(std::min({round_time, status_round_time, next_poll_time_}));
+}
+
+void IncidentDriver::poll_victim() {
+  if (loop_.now() < next_poll_time_) return;
+  next_poll_time_ = loop_.now() + kPollInterval;
+  if (!monitor_.is_measuring()) measure_victim(nullptr);
 }
 
 void IncidentDriver::advance_stream(SampleStream& stream) {
@@ -297,6 +304,8 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
   bool is_useful = stream.update_groups(samples, filter, profile_.normal, limited, earlier_flood);
   if (&stream == &streams_.history)
     is_useful |= stream.adopt_surplus(samples, streams_.own, earlier_flood != EarlierFlood::kNone);
+  // An idle link reports its count only for samples of a time at which it had traffic.
+  is_useful |= !leases_.get_expired_leases().empty();
   log_groups(settings_, stream, samples, is_useful, loop_.now());
   if (!is_useful) return schedule_step(loop_.now());
   std::vector<TrafficRate> group_rates;

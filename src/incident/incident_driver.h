@@ -64,6 +64,7 @@ class IncidentDriver {
   void schedule_step(TimePoint time);
   void resume_steps();
   void run_step();
+  void poll_victim();
   void advance_stream(SampleStream& stream);
 
   void measure_victim(SampleStream* stream);

@@ -106,6 +106,23 @@ TEST_F(IncidentTest, AcceptedRetryResumesRefusedIncident) {
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
+TEST_F(IncidentTest, RetryOfRefusedAlertIsAcceptedOnceTheProbesAnswer) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  kill_manager('a', 1);
+  network_.set_interceptor([](const NodeId& sender, const NodeId&, wire::Envelope&) {
+    return sender != NodeId{get_asn('a'), Role::kManager, "0"};
+  });
+  get_service().submit_alert(make_alert(),
+                             [](const Result<IncidentChange>& result) { EXPECT_FALSE(result); });
+  run_for(8s);
+  network_.set_interceptor([](auto&&...) { return true; });
+  run_for(3s);
+  ASSERT_TRUE(submit_alert(make_alert()));
+  run_for(5s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
 TEST_F(IncidentTest, ResumedStandbyWaitsForReports) {
   start_alliance();
   add_flow(kFromC, 2000);
