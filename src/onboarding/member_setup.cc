@@ -55,8 +55,11 @@ Result<> validate_link(const LinkSetup& setup, Asn local_asn) {
   if (link.is_member_link() && setup.peer_asns.size() != 1) {
     return make_input_error("exactly one --peer-asn is required with --kind member");
   }
-  if (!link.is_member_link() && link.kind != wire::LINK_KIND_IXP && !setup.peer_asns.empty()) {
-    return make_input_error("--peer-asn is valid only with --kind member or ixp");
+  if (link.is_scrubber() && !setup.peer_asns.empty()) {
+    return make_input_error("--peer-asn is not valid with --kind scrubber");
+  }
+  if (link.kind != wire::LINK_KIND_IXP && setup.peer_asns.size() > 1) {
+    return make_input_error("several --peer-asn are valid only with --kind ixp");
   }
   if (std::ranges::count(setup.peer_asns, local_asn) > 0)
     return make_input_error("--peer-asn is this member's own ASN");
@@ -129,7 +132,10 @@ Result<FileChanges> add_link(const path& directory, LinkSetup setup) {
   BIFROST_ASSIGN(Member member, read_member_file(directory / kMemberFile));
   BIFROST_TRY(validate_link(setup, member.asn));
   Link& link = setup.link;
-  if (link.is_member_link()) link.peer_asn = setup.peer_asns.front();
+  if (link.kind != wire::LINK_KIND_IXP && !setup.peer_asns.empty()) {
+    link.peer_asn = setup.peer_asns.front();
+    if (!link.is_member_link()) setup.peer_asns.clear();  // It is no neighbor in the roster.
+  }
   BIFROST_ASSIGN(
       const uint16_t free_port,
       check_existing_links(directory / get_manager_config_file(member.managers[0].name), link));

@@ -18,7 +18,7 @@ struct MemberSetup {
 
 struct LinkSetup {
   Link link;                   // Without link.probe, the probe runs on the only manager's host.
-  std::vector<Asn> peer_asns;  // The far end of a member link, or the members at an IXP.
+  std::vector<Asn> peer_asns;  // The far end of the link, or the members at an IXP.
   bool is_unprobed = false;
   std::string interface;  // For nftables, and for capture unless there are feeds.
   std::optional<Endpoint> feed_in;

@@ -117,7 +117,7 @@ std::string format_probe_config(const std::filesystem::path& directory, Asn asn,
 std::string format_manager_link(const Link& link) {
   std::string text =
       fmt::format("[[links]]\nid = \"{}\"\nkind = \"{}\"\n", link.id, to_string(link.kind));
-  if (link.is_member_link()) text += fmt::format("peer_asn = {}\n", link.peer_asn.value);
+  if (link.peer_asn != Asn{}) text += fmt::format("peer_asn = {}\n", link.peer_asn.value);
   if (link.probe) text += fmt::format("probe = \"{}\"\n", *link.probe);
   return text + fmt::format("enforcer = {}\n", quote_toml(link.enforcer_name));
 }

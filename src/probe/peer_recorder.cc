@@ -3,6 +3,24 @@
 #include <utility>
 
 namespace bifrost {
+namespace {
+
+// In a flood, a run of packets with one destination usually matches as a whole or not at all.
+void count_peer_matches(const TrafficMatcher& matcher, const PacketBatch& batch, size_t start,
+                        size_t end, PeerCounts& peers) {
+  const auto count_range = [&](size_t first, size_t count) {
+    return matcher.count_matches(batch.get_inputs().subspan(first, count), &batch.ttls[first])
+        .packet_count;
+  };
+  const size_t match_count = count_range(start, end - start);
+  if (match_count == 0) return;
+  for (size_t index = start; index < end; ++index) {
+    if (match_count == end - start || count_range(index, 1) > 0)
+      peers.add_packets(batch.source_macs[index], 1);
+  }
+}
+
+}  // namespace
 
 void PeerSample::reduce_packets(size_t max_count, SamplingRandom& random) {
   for (; packets.size() > max_count; weight *= 2) {
@@ -27,15 +45,9 @@ void PeerRecorder::count_packets(const PacketBatch& batch) {
   for (size_t start = 0, end = 0; start < inputs.size(); start = end) {
     end = start + 1;
     if (!destinations.may_contain(inputs[start])) continue;
-    const uint64_t mac = batch.source_macs[start];
-    while (end < inputs.size() && batch.source_macs[end] == mac &&
-           inputs[start].has_same_destination(inputs[end])) {
-      ++end;
-    }
+    while (end < inputs.size() && inputs[start].has_same_destination(inputs[end])) ++end;
     for (const uint32_t index : destinations.find_prefixes(get_destination_key(inputs[start]))) {
-      const MatchCount matches = filters_->matchers[index].count_matches(
-          inputs.subspan(start, end - start), &batch.ttls[start]);
-      if (matches.packet_count > 0) counts_[index].add_packets(mac, matches.packet_count);
+      count_peer_matches(filters_->matchers[index], batch, start, end, counts_[index]);
     }
   }
 }

@@ -11,6 +11,7 @@ import pytest
 from support.enforcement import list_leases, wait_for_leases
 from support.ixp_network import (
     ASNS,
+    CUSTOMER_ASN,
     FLOOD_PPS,
     PEER_MACS,
     VICTIM_ADDRESS,
@@ -49,7 +50,10 @@ def test_members_flood_is_followed_across_an_ixp(network):
     with network.nodes["a"].enter():
         network.run_command(f"doctor --config a/manager.toml --destination {VICTIM_ADDRESS}")
     network.start_flood("customer")
-    peers = list_peers(network.expect_only_entry("b", "customer"))
+    incident = network.expect_only_entry("b", "customer")
+    assert incident["ingress"][0]["peers"] == [{"asn": CUSTOMER_ASN, "share": 1}]
+    assert incident["limits"][0]["peers"] == [{"asn": CUSTOMER_ASN}]
+    peers = list_peers(incident)
     assert {(ASNS["a"], "ix", ASNS["b"]), (ASNS["b"], "ix", ASNS["a"])} <= peers
     assert network.measure_failed_fraction("non-member") < 0.01
 

@@ -24,6 +24,7 @@ from support.packets import build_pcap
 from support.router_alliance import RouterAlliance
 
 ASNS = {"a": 64512, "b": 64513}
+CUSTOMER_ASN = 65001
 VICTIM_ADDRESS = "198.18.0.2"
 FLOOD_PPS = 3000
 FLOOD_DURATION_S = 60
@@ -66,7 +67,7 @@ class IxpNetwork(RouterAlliance):
         self.nodes["b"].run(f"ip link set dev customer address {ROUTER_MAC}")
         self.initialize_members(create_namespace(), "198.18.0.0/24")
         self.add_link("a", "victim", "customer")
-        self.add_link("b", "customer", "customer")
+        self.add_link("b", "customer", f"customer --peer-asn {CUSTOMER_ASN}")
 
     def __enter__(self):
         return self
