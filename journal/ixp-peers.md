@@ -37,3 +37,21 @@ flooding peers would take turns in the rule.
 
 The victim's estimate of the legitimate loss is for the whole port. It showed 73% and a warning while the innocent peers lost nothing, so a
 lease with peers now has no estimate.
+
+## Measurements
+
+On Linux routers in namespaces, a non-member sent 3,000 pps that copied another network's headers. One run each, on a shared host.
+
+| Enforcer | Lease | An innocent peer's answered requests |
+|---|---|---|
+| 3ceab89, nftables | `covers_whole_port` | 71 of 500 |
+| This one, nftables | The flooding peer, 0.16 s after the alert | 500 of 500 |
+
+The parser and `PeerRecorder` alone, in ns per packet on one core of a shared host, with 500 peers of which 8 flood. The ranges are of six runs.
+
+| Traffic | Other links | IXP port | With a watch, one match per packet | With a watch, one match per run |
+|---|---|---|---|---|
+| 1% flood | 2.8–3.4 | 5.8–6.5 | 8.9–10.0 | 9.1–9.4 |
+| 90% flood | 2.9–3.2 | 6.1–6.6 | 37.5–39.7 | **20.3–22.4** |
+
+The remaining cost was not profiled. Other links pay one branch per batch.

@@ -126,7 +126,7 @@ void add_link_options(CLI::App& command, LinkSetup& setup) {
                     "What is at the far end: member, customer, external, ixp or scrubber")
       ->required();
   add_parsed_option(command, "--peer-asn", "ASN", setup.peer_asns, parse_asn,
-                    "The member at the far end, or the members at an IXP")
+                    "The network at the far end, or the members at an IXP")
       ->delimiter(',');
   command.add_option("--interface", setup.interface, "Linux interface to capture and limit on");
   auto* probe = add_parsed_option(command, "--probe", "HOST:PORT", setup.link.probe, parse_endpoint,

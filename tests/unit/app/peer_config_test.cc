@@ -20,6 +20,7 @@ Result<PeerTable> parse_peer_settings(const std::string& text,
 
 std::vector<std::string> list_ixp_peers(const std::map<MacAddress, PeerName>& peers) {
   std::vector<std::string> lines;
+  lines.reserve(peers.size());
   for (const auto& [mac, name] : peers) {
     lines.push_back(fmt::format("{:02x} {} {}", mac.back(), name.asn, name.description));
   }
