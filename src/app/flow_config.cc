@@ -5,6 +5,7 @@
 namespace bifrost {
 namespace {
 
+constexpr uint16_t kDefaultFlowPort = 6343;
 constexpr size_t kMaxSampledLinkCountPerMember = 4096;
 
 Result<uint32_t> parse_ifindex(std::string_view text) {
@@ -71,9 +72,7 @@ FlowConfig read_flow_config(const TomlTable& root, std::vector<Link>& links) {
     if (++sampled_count > kMaxSampledLinkCountPerMember)
       table.reject_value("exporter", fmt::format("at most {} links may have an exporter",
                                                  kMaxSampledLinkCountPerMember));
-    if (config.listen.empty())
-      table.reject_value("exporter",
-                         "set [flows] listen to the address that the exporter sends to");
+    if (config.listen.empty()) config.listen = {{"0.0.0.0", kDefaultFlowPort}};
     link.is_sampled = true;
     add_link_interfaces(table, link.id, config);
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "app/detector_config.h"
+#include "app/flow_config.h"
 #include "app/peer_config.h"
 #include "app/policy_config.h"
 #include "app/prefix_config.h"
@@ -111,7 +113,8 @@ Result<ManagerConfig> parse_manager_config(const TomlTable& root) {
     if (link.probe) config.own_nodes[{local_asn, Role::kProbe, link.id.value}] = *link.probe;
     read_link_probes(table, config.own_nodes, local_asn, probe_names, link);
   }
-  config.sflow = read_sflow_config(root);
+  config.flows = read_flow_config(root, config.links);
+  config.detector = read_detector(root.get_table("detector"));
   config.webhook = read_webhook_config(root);
   config.prefixes = read_prefixes(root, config.links);
   BIFROST_TRY(root.finish());

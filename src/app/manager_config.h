@@ -6,10 +6,11 @@
 #include "api/api_config.h"
 #include "api/webhook_sender.h"
 #include "app/node_config.h"
-#include "app/sflow_listener.h"
 #include "catalog/prefix_settings.h"
 #include "common/link.h"
+#include "flow/flow_receiver.h"
 #include "lease/policy.h"
+#include "probe/flood_detector.h"
 #include "roster/roster_loader.h"
 #include "rpc/tls_transport.h"
 
@@ -23,7 +24,8 @@ struct ManagerConfig {
   std::vector<PrefixSettings> prefixes;
   // For the destinations without one in `prefixes`. See journal/verdict-gate.md.
   wire::VerdictPolicy verdict_policy = wire::VERDICT_POLICY_GATED;
-  std::optional<SflowConfig> sflow;
+  FlowConfig flows;
+  DetectorOptions detector;  // For the sampled links.
   std::optional<WebhookConfig> webhook;
   std::vector<Link> links;
   // Probes, enforcers, and the replicas whose address differs from the roster's.

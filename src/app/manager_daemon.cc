@@ -7,6 +7,7 @@
 #include "api/lease_sampler.h"
 #include "api/webhook_notifier.h"
 #include "app/daemon_commands.h"
+#include "app/flow_listener.h"
 #include "app/manager_config.h"
 #include "app/node_runtime.h"
 #include "manager/manager.h"
@@ -88,9 +89,13 @@ Result<> run_manager(const std::filesystem::path& config_path) {
     BIFROST_ASSIGN(auto sender, WebhookSender::create(*config.webhook));
     notifier.emplace(manager, std::move(sender));
   }
-  SflowListener sflow(loop,
-                      [&](SampleSet samples) { manager.add_flow_samples(std::move(samples)); });
-  if (config.sflow) BIFROST_TRY(sflow.start_listening(*config.sflow));
+  std::optional<FlowListener> flows;
+  if (!config.flows.listen.empty()) {
+    BIFROST_ASSIGN(auto file_system, open_file_system(data_directory / "flow_rates"));
+    flows.emplace(loop, manager.start_flow_collector(config.flows, config.detector, file_system));
+    for (const Endpoint& endpoint : config.flows.listen)
+      BIFROST_TRY(flows->start_listening(endpoint));
+  }
   ManagerMetrics metrics(manager);
 
   runtime->add_health_check([&]() -> Result<> {
@@ -102,6 +107,7 @@ Result<> run_manager(const std::filesystem::path& config_path) {
   runtime->add_settings_reloader("[api], [policy], [[prefixes]] and [[links]]", [&]() -> Result<> {
     BIFROST_ASSIGN(const ManagerConfig reloaded, read_manager_config(config_path));
     BIFROST_TRY(api->reload(reloaded.api));
+    if (flows) flows->get_collector().set_config(reloaded.flows);
     apply_settings(reloaded, manager);
     replace_link_nodes(reloaded.own_nodes, own_nodes);
     update_peers();

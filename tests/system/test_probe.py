@@ -354,7 +354,7 @@ def test_sflow_samples_name_the_ingress_of_a_victim_without_probes(start_lab):
     send_datagram(build_sflow_datagram([build_syn_frame(0)[:38]]))
     wait_until(lambda: "must reach 16 bytes past the IP headers" in manager.read_log())
     report = run_program("bifrost", "doctor", "--config", manager.config_file).stdout
-    assert "sFlow agent 127.0.0.1 sends packet headers that cannot be traced" in report
+    assert "flow exporter 127.0.0.1 sends packet headers that cannot be traced" in report
 
     sequences = iter(range(1 << 32))
 

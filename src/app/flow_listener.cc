@@ -1,0 +1,38 @@
+#include "app/flow_listener.h"
+
+#include <spdlog/spdlog.h>
+
+#include "capture/sockets.h"
+
+namespace bifrost {
+namespace {
+
+constexpr int kMaxDatagramsPerWakeup = 64;
+constexpr int kReceiveBufferBytes = 4 << 20;  // The kernel limits it to net.core.rmem_max.
+
+}  // namespace
+
+Result<> FlowListener::start_listening(const Endpoint& endpoint) {
+  Port& port = ports_.emplace_back();
+  BIFROST_ASSIGN(port.socket, bind_socket(endpoint, SOCK_DGRAM));
+  BIFROST_TRY(
+      set_socket_option(port.socket, SOL_SOCKET, SO_RCVBUF, "SO_RCVBUF", kReceiveBufferBytes));
+  port.descriptor_watch =
+      loop_.watch_descriptor(port.socket.get(), [this, &port] { receive_datagrams(port.socket); });
+  spdlog::info("receiving flow export on {}", get_local_endpoint(port.socket));
+  return {};
+}
+
+void FlowListener::receive_datagrams(const FileDescriptor& socket) {
+  std::array<uint8_t, 1 << 16> buffer;
+  for (int i = 0; i < kMaxDatagramsPerWakeup; ++i) {
+    sockaddr_storage address{};
+    socklen_t address_size = sizeof(address);
+    const ssize_t size = recvfrom(socket.get(), buffer.data(), buffer.size(), 0,
+                                  reinterpret_cast<sockaddr*>(&address), &address_size);
+    if (size < 0) return;
+    collector_.add_datagram(to_endpoint(address), {buffer.data(), size_t(size)});
+  }
+}
+
+}  // namespace bifrost
