@@ -577,7 +577,7 @@ components:
           properties:
             cause:
               enum: [untraced, unenforced_limit, operator_choice, inseparable_flood,
-                     no_flood_verdict]
+                     no_flood_verdict, possible_crowd]
             explanation: {type: string}
         capacity_pps: {type: [number, "null"]}
         capacity_bps: {type: [number, "null"]}
@@ -646,7 +646,7 @@ components:
           reason:
             enum: [handshakes_incomplete, signature_matched, above_ceiling, limit_exceeded,
                    handshakes_complete, within_ceiling, outside_signature, negligible_share,
-                   too_few_labels, no_ceiling, within_budget, unspecified]
+                   too_few_labels, no_ceiling, within_budget, possible_crowd, unspecified]
             description: '"unspecified" in incidents that were closed before release 0.4.0.'
           explanation: {type: string, description: The reason in words.}
           limit_state:
@@ -683,7 +683,7 @@ components:
           classes: {type: object, description: As in a lease.}
           matched_pps: {type: number}
           legitimate_loss_fraction: {type: number}
-          reason: {enum: [within_budget, harmful, manual_mode, observe_mode]}
+          reason: {enum: [within_budget, possible_crowd, harmful, manual_mode, observe_mode]}
           explanation: {type: string}
           command: {type: [string, "null"], description: Null in observe mode.}
 

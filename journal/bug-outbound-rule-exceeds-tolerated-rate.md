@@ -11,6 +11,6 @@ still had the former transit. The transit was a fraction from up to 10 s of samp
 **Failed attempts:** Using only the newest samples left 137% for 8 s, because a steady incident traces samples only every 5 s. Subtracting the own
 flood's recent peak from the count passed the unit tests, but on loaded daemons the rule varied between 246 and 777 pps.
 
-**Cost:** A rule follows a reroute after the next count and order, or within 7 s if the transit moves to an idle link of the same member (119% until then). At a member with an unprobed member link, or one that limits the transit itself, it waits for the samples.
+**Cost:** A rule follows a reroute after the next count and order. The bound once took the links from the last round of samples, which lacks an idle one, and left 119% for 7 s. At a member with an unprobed member link, or one that limits the transit itself, it waits for the samples.
 
 **Tests:** `OverlappingLimitsTest.OutboundLimitGetsShareOfSplitFloodOnce` and `OutboundLimitLosesShareOfReroutedFlood`.

@@ -39,6 +39,8 @@ class RouterAlliance:
         self.run_command("roster sign --key signer.key")
         for name in self.asns:
             self.run_command(f"roster install roster.toml --trust alliance.toml -d {name}")
+            manager_file = self.directory / name / "manager.toml"
+            manager_file.write_text('verdict_policy = "strict"\n' + manager_file.read_text())
             for role in ("probe", "enforcer", "manager"):
                 for config in (self.directory / name).glob(f"{role}*.toml"):
                     command = [BIN_DIRECTORY / "bifrost", role, "--config", config]
