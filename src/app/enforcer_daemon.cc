@@ -42,6 +42,21 @@ std::unique_ptr<DataPlane> create_data_plane(AsioLoop& loop, const XdpConfig& co
   return std::make_unique<XdpDataPlane>(loop, config);
 }
 
+// `data_plane` was created from `initial`. The other back ends have no list of links.
+Result<> reload_links(const EnforcerConfig& initial, DataPlane& data_plane) {
+  BIFROST_ASSIGN(const EnforcerConfig config,
+                 read_toml_file(initial.node.file).and_then(read_enforcer_config));
+  if (config.data_plane.index() != initial.data_plane.index()) {
+    return make_input_error("changing dataplane.type needs a restart");
+  }
+  if (const auto* nftables = std::get_if<NftablesConfig>(&config.data_plane)) {
+    static_cast<NftablesDataPlane&>(data_plane).set_links(nftables->interfaces);
+  } else if (const auto* xdp = std::get_if<XdpConfig>(&config.data_plane)) {
+    static_cast<XdpDataPlane&>(data_plane).set_links(xdp->links);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> run_enforcer(const std::filesystem::path& config_path) {
@@ -82,6 +97,11 @@ Result<> run_enforcer(const std::filesystem::path& config_path) {
   BIFROST_TRY(registers.start());
   RosterRelay roster_relay(runtime->get_transport());
   runtime->add_health_check([&] { return service.check_health(); });
+  runtime->add_settings_reloader("[[dataplane.links]]", [&] {
+    return reload_links(config, *data_plane).map([&] {
+      service.set_links(data_plane->list_links());
+    });
+  });
   runtime->run();
   return {};
 }

@@ -11,7 +11,7 @@
 namespace bifrost {
 namespace {
 
-// Each link of an input drains it at every tick, and each drain visits every link.
+// Each link of an input drains it at every tick.
 constexpr Duration kMinSharedDrainInterval = 1ms;
 constexpr Duration kOffloadCheckInterval = 500ms;
 

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <deque>
+#include <random>
+
 #include "capture/carrier_monitor.h"
 #include "capture/overload_detector.h"
 #include "capture/packet_ring.h"
@@ -12,6 +15,7 @@ namespace bifrost {
 namespace {
 
 constexpr int kMaxBlocksPerDrain = 32;
+constexpr Duration kMaxDrainDuration = 20ms;
 constexpr Duration kReopenInterval = 500ms;
 
 class AfPacketInput final : public CaptureInput {
@@ -25,8 +29,8 @@ class AfPacketInput final : public CaptureInput {
         dispatcher_(options.interface_name, options.frames, sink),
         drained_through_(clock.now()),
         drop_counter_(get_counter("probe_kernel_drops_total", "Packets lost to a full ring.")),
-        discard_counter_(get_counter("probe_overload_drops_total",
-                                     "Packets of a backlog that an overloaded input discarded.")) {}
+        skip_counter_(get_counter("probe_overload_drops_total",
+                                  "Packets that an overloaded input skipped.")) {}
 
   // Joins the fanout group `group_id` if it is set.
   Result<> open_ring(std::optional<uint16_t> group_id) {
@@ -59,14 +63,24 @@ class AfPacketInput final : public CaptureInput {
   }
 
  private:
+  // The packets that arrived before `time` are in the ring's first `block_count` blocks.
+  struct ArrivalMark {
+    TimePoint time;
+    uint64_t block_count = 0;
+  };
+  struct FrameCounts {
+    uint64_t read_count = 0;
+    uint64_t skipped_count = 0;
+  };
+
   void drain_ring() {
     const TimePoint previous = drained_through_;
     const bool has_caught_up = consume_blocks();
     const PacketRing::Statistics statistics = ring_->take_statistics();
     const TimePoint now = clock_.now();
-    const uint64_t lost_count = statistics.drop_count + std::exchange(discarded_count_, 0);
-    dispatcher_.add_local_loss(lost_count);
+    dispatcher_.add_local_loss(statistics.drop_count + skipped_count_);
     dispatcher_.flush(previous, now);
+    report_skipped_blocks(previous, now);
     if (statistics.drop_count > 0) {
       drop_counter_.Increment(statistics.drop_count);
       dispatcher_.report_gap({wire::GAP_REASON_CAPTURE_DROPS, previous, now,
@@ -88,40 +102,56 @@ class AfPacketInput final : public CaptureInput {
 
   // Returns true on reaching the block that the kernel is filling.
   bool consume_blocks() {
-    for (int i = 0; i < kMaxBlocksPerDrain; ++i) {
+    const TimePoint deadline = clock_.now() + kMaxDrainDuration;
+    for (int count = 0; count < kMaxBlocksPerDrain; ++count) {
       const TimePoint now = clock_.now();
+      if (count > 0 && now > deadline) break;
+      skip_blocks(now);
       if (!ring_->consume_block(dispatcher_)) {
-        caught_up_at_ = now;
+        arrival_marks_ = {{now, passed_block_count_ + 1}};
         overload_detector_.record_empty_ring();
+        overload_counts_ = {};
         ring_->take_consumed_count();
         if (ring_->is_empty()) drained_through_ = now;
         return true;
       }
-      drained_through_ = std::max(drained_through_, caught_up_at_);
-      if (overload_detector_.is_check_due(now) &&
-          overload_detector_.check_backlog(ring_->count_ready_blocks(), now)) {
-        discard_backlog();
-        break;
-      }
+      pass_block();
     }
+    const TimePoint now = clock_.now();
+    arrival_marks_.push_back({now, passed_block_count_ + ring_->count_ready_blocks() + 1});
     return false;
   }
 
-  // A reader that is too slow would record each packet seconds after its arrival, where no lookup
-  // searches for it. Recent packets are worth more than those of the backlog.
-  void discard_backlog() {
-    const TimePoint now = clock_.now();
-    const uint64_t count = ring_->discard_blocks(ring_->count_ready_blocks());
-    const uint64_t read_count = ring_->take_consumed_count();
-    discarded_count_ += count;
-    discard_counter_.Increment(double(count));
+  void skip_blocks(TimePoint now) {
+    if (!overload_detector_.needs_backlog(now)) return;
+    for (size_t count = ring_->count_ready_blocks(); count > 0; --count) {
+      if (std::bernoulli_distribution(overload_detector_.get_read_probability(count, now))(random_))
+        return;
+      skipped_count_ += ring_->skip_block();
+      pass_block();
+    }
+  }
+
+  void pass_block() {
+    ++passed_block_count_;
+    for (; !arrival_marks_.empty() && arrival_marks_.front().block_count <= passed_block_count_;
+         arrival_marks_.pop_front()) {
+      drained_through_ = std::max(drained_through_, arrival_marks_.front().time);
+    }
+  }
+
+  void report_skipped_blocks(TimePoint start, TimePoint end) {
+    if (skipped_count_ == 0) return;
+    skip_counter_.Increment(double(skipped_count_));
+    overload_counts_.read_count += ring_->take_consumed_count();
+    overload_counts_.skipped_count += std::exchange(skipped_count_, 0);
+    const auto [read_count, skipped_count] = overload_counts_;
+    dispatcher_.report_gap({wire::GAP_REASON_CAPTURE_DROPS, start, end,
+                            double(skipped_count) / double(skipped_count + read_count)});
     record_warning(options_.interface_name + "overload",
                    fmt::format("input {}: packets arrive faster than they are read; raise "
                                "thread_count, or give the probe more CPU time",
                                options_.interface_name));
-    dispatcher_.report_gap({wire::GAP_REASON_CAPTURE_DROPS, drained_through_, clock_.now(),
-                            double(count) / double(count + read_count)});
-    caught_up_at_ = drained_through_ = now;
   }
 
   void reopen_ring() {
@@ -157,14 +187,16 @@ class AfPacketInput final : public CaptureInput {
   std::optional<CarrierMonitor> carrier_monitor_;  // Of the interface of `ring_`.
   std::optional<uint16_t> group_id_;
   TimePoint drained_through_;
-  // Each unread packet that arrived before this time is in the ring's next block.
-  TimePoint caught_up_at_;
+  uint64_t passed_block_count_ = 0;  // Read or skipped.
+  std::deque<ArrivalMark> arrival_marks_;
   TimePoint next_reopen_time_;
   bool has_logged_outage_ = false;
   OverloadDetector overload_detector_;
-  uint64_t discarded_count_ = 0;  // In the current drain().
+  std::minstd_rand random_{std::random_device()()};
+  uint64_t skipped_count_ = 0;   // In the current drain().
+  FrameCounts overload_counts_;  // Since the ring was last empty.
   prometheus::Counter& drop_counter_;
-  prometheus::Counter& discard_counter_;
+  prometheus::Counter& skip_counter_;
 };
 
 }  // namespace

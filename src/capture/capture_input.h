@@ -3,6 +3,8 @@
 #pragma once
 
 #include <array>
+#include <atomic>
+#include <memory>
 
 #include "common/clock.h"
 #include "common/enum_names.h"
@@ -20,6 +22,7 @@ inline constexpr size_t kMaxJumboPacketSize = 9216;
 inline constexpr double kMaxLossRatio = 100;
 
 class LinkSplitter;
+using SharedProgress = std::shared_ptr<std::atomic<TimePoint>>;
 
 // Receives one input's packets, on that input's thread.
 class PacketSink {
@@ -36,6 +39,8 @@ class PacketSink {
   virtual void mark_flow_uncertain(Direction /*direction*/, const DigestInput& /*input*/) {}
   // Every packet that reached the input before `time` has been recorded or lies in a reported gap.
   virtual void mark_drained(TimePoint time) = 0;
+  // Replaces the calls of mark_drained(), which an input of many links would spend its time on.
+  virtual void follow_progress(const SharedProgress& /*progress*/) {}
 
   // Returns null for the sink of one link.
   virtual const LinkSplitter* get_splitter() const { return nullptr; }

@@ -29,12 +29,13 @@ class LinkSplitter final : public PacketSink {
   const LinkSplitter* get_splitter() const override { return this; }
   void record_packets(Direction /*direction*/, const PacketBatch& /*batch*/) override {}
   void report_gap(Direction direction, const CoverageGap& gap) override;
-  void mark_drained(TimePoint time) override;
+  void mark_drained(TimePoint time) override { *progress_ = std::max(progress_->load(), time); }
 
  private:
   LinkRoutes routes_;
   std::vector<PacketSink*> sinks_;  // Distinct.
   uint64_t version_ = 0;
+  SharedProgress progress_ = std::make_shared<std::atomic<TimePoint>>(TimePoint::min());
 };
 
 }  // namespace bifrost

@@ -1,7 +1,9 @@
 // Tells a reader that is too slow for its input from one that was merely paused. The latter's
-// backlog shrinks quickly once it runs, and is worth reading.
+// backlog shrinks quickly once it runs, and is worth reading. The former would record each packet
+// seconds after its arrival, where no lookup searches for it, and must skip some.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <optional>
 
@@ -11,38 +13,51 @@ namespace bifrost {
 
 class OverloadDetector {
  public:
+  // Ends an overload.
   void record_empty_ring() {
     checkpoint_.reset();
     failed_check_count_ = 0;
+    is_overloaded_ = false;
   }
 
-  bool is_check_due(TimePoint now) const {
-    return !checkpoint_ || now - checkpoint_->time >= kCheckInterval;
-  }
+  // Otherwise, the next block is read whatever the backlog.
+  bool needs_backlog(TimePoint now) const { return is_overloaded_ || is_check_due(now); }
 
-  // Returns true if the reader should discard its backlog of `block_count` blocks.
-  bool check_backlog(size_t block_count, TimePoint now) {
-    const bool has_failed = checkpoint_ && block_count > checkpoint_->block_count / 4 * 3;
-    failed_check_count_ = has_failed ? failed_check_count_ + 1 : 0;
-    checkpoint_ = {now, block_count};
-    // A pause fails one check.
-    if (failed_check_count_ < (overload_time_ > now - kOverloadMemory ? 1 : 2)) return false;
+  // Returns the probability with which to read the first of `block_count` waiting blocks. A random
+  // choice loses a client's ACK independently of its SYN, and the backlog settles at a few blocks
+  // for each multiple of the reader's capacity.
+  double get_read_probability(size_t block_count, TimePoint now) {
+    if (!is_overloaded_ && is_check_due(now)) check_backlog(block_count, now);
+    if (!is_overloaded_) return 1;
     overload_time_ = now;
-    checkpoint_->block_count = 0;
-    return true;
+    return std::min(1.0, kUnskippedBlockCount / double(block_count));
   }
 
  private:
   static constexpr Duration kCheckInterval = 100ms;
   static constexpr Duration kOverloadMemory = 2s;
+  static constexpr double kUnskippedBlockCount = 3;
 
   struct Checkpoint {
     TimePoint time;
     size_t block_count = 0;
   };
 
+  bool is_check_due(TimePoint now) const {
+    return !checkpoint_ || now - checkpoint_->time >= kCheckInterval;
+  }
+
+  void check_backlog(size_t block_count, TimePoint now) {
+    const bool has_failed = checkpoint_ && block_count > checkpoint_->block_count / 4 * 3;
+    failed_check_count_ = has_failed ? failed_check_count_ + 1 : 0;
+    checkpoint_ = {now, block_count};
+    // A pause fails one check.
+    is_overloaded_ = failed_check_count_ >= (overload_time_ > now - kOverloadMemory ? 1 : 2);
+  }
+
   std::optional<Checkpoint> checkpoint_;
   int failed_check_count_ = 0;  // Consecutive ones.
+  bool is_overloaded_ = false;
   TimePoint overload_time_ = TimePoint::min();
 };
 

@@ -255,12 +255,9 @@ size_t PacketRing::count_ready_blocks() const {
 
 // The records stay valid, which would cost a cache miss each to undo. If the kernel later leaves an
 // incomplete record in one's place, its old frame is read again.
-uint64_t PacketRing::discard_blocks(size_t block_count) {
-  uint64_t frame_count = 0;
-  for (size_t index = 0; index < block_count; ++index) {
-    frame_count += get_next_block().hdr.bh1.num_pkts;
-    release_block();
-  }
+uint32_t PacketRing::skip_block() {
+  const uint32_t frame_count = get_next_block().hdr.bh1.num_pkts;
+  release_block();
   return frame_count;
 }
 

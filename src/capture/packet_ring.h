@@ -38,8 +38,8 @@ class PacketRing {
   uint64_t take_consumed_count() { return std::exchange(consumed_count_, 0); }
   // Of the blocks that consume_block() would return now.
   size_t count_ready_blocks() const;
-  // Releases `block_count` ready blocks without reading them, and returns their number of frames.
-  uint64_t discard_blocks(size_t block_count);
+  // Releases the next block, which must be ready, without reading it. Returns its number of frames.
+  uint32_t skip_block();
   // True if the next block holds no packet yet.
   bool is_empty() const;
 

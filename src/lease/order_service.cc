@@ -371,7 +371,6 @@ void OrderService::set_policy(Policy policy) {
 
 void OrderService::update_links() {
   enforcers_->update_links();
-  terminate_forbidden_leases();
 }
 
 void OrderService::terminate_forbidden_leases() {

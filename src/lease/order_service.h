@@ -61,7 +61,7 @@ class OrderService {
 
   // For a reload. The mode automatic applies from a lease's next renewal.
   void set_policy(Policy policy);
-  // Call after probes.get_links() has changed. Ends the leases of removed links.
+  // Call after probes.get_links() has changed. The next set_policy() ends removed links' leases.
   void update_links();
 
  private:

@@ -60,7 +60,12 @@ Manager::Manager(const ManagerEnvironment& environment, std::vector<Link> links,
                           std::bind_front(&OrderService::handle_order, &orders_));
   log_.set_commit_handler([this] { registers_.start_write(); });
   probes_.set_alert_handler(std::bind_front(&Manager::handle_flood_alert, this));
-  environment.roster.subscribe([this] { update_replicas(); });
+  // A new roster changes the links too.
+  probes_.add_link_handler([this] {
+    update_replicas();
+    capture_clock_.set_links(probes_.get_links());
+    orders_.update_links();
+  });
   update_replicas();
 }
 
@@ -108,10 +113,8 @@ void Manager::handle_flood_alert(const LinkId& link, const wire::FloodAlert& mes
   alert.dominant_vectors.assign(message.dominant_vectors().begin(),
                                 message.dominant_vectors().end());
   alert.holds.assign(message.holds().begin(), message.holds().end());
-  const auto probe = get_transport().get_peer_status(
-      {get_transport().get_local_node().asn, Role::kProbe, link.value});
-  if (probe && message.has_time_ns())
-    alert.version = get_delayed_version(get_loop(), probe->to_local_time(message.time_ns()));
+  if (message.has_time_ns())
+    alert.version = get_delayed_version(get_loop(), TimePoint(Duration(message.time_ns())));
   if (message.observed_bps() > 0) alert.observed_bit_rate = BitRate{message.observed_bps()};
   incidents_.submit_alert(alert, [log_error](const Result<IncidentChange>& change) {
     if (!change) log_error(change.error());

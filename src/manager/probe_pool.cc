@@ -97,7 +97,11 @@ void ProbePool::set_alert_handler(AlertHandler handler) {
         const auto probe_count = double(list_probes(source.link).size());
         alert.set_observed_pps(probe_count * alert.observed_pps());
         alert.set_observed_bps(probe_count * alert.observed_bps());
-        if (source.probe_name != source.link.value) alert.clear_time_ns();
+        if (alert.has_time_ns()) {
+          const PeerStatus status =
+              connections_.get_peer_status(source.probe_name).value_or(PeerStatus{});
+          alert.set_time_ns(status.to_local_time(alert.time_ns()).time_since_epoch().count());
+        }
         handler(source.link, alert);
       });
 }

@@ -25,7 +25,7 @@ struct ProbeView {
 
 class ProbePool final : public ProbeClient {
  public:
-  // The rates of `alert` are estimates for the whole link.
+  // The time of `alert` is on the local clock. Its rates are estimates for the whole link.
   using AlertHandler = std::function<void(const LinkId& link, const wire::FloodAlert& alert)>;
 
   ProbePool(EventLoop& loop, Transport& transport, RosterHolder& roster, std::vector<Link> links);

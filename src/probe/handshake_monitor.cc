@@ -46,6 +46,9 @@ void HandshakeMonitor::update_trackers() {
                                              recorders_.get_drained_through(wire::DIRECTION_OUT));
   std::array<HandshakeInput, 2> inputs{{{now, drained_through}, {now, drained_through}}};
   for (const Direction direction : kDirections) {
+    inputs[direction].lost_fraction =
+        std::max(recorders_.get_lost_fraction(direction),
+                 recorders_.get_lost_fraction(kDirections[1 - direction]));
     HandshakeInput& reverse_input = inputs[1 - direction];
     recorders_.visit_recordings(direction, [&](Recording& recording) {
       HandshakeSegments segments = recording.handshake_recorder.take_segments(

@@ -4,6 +4,8 @@
 #include <bit>
 #include <numeric>
 
+#include "capture/capture_input.h"
+
 namespace bifrost {
 namespace {
 
@@ -111,10 +113,18 @@ TimePoint HandshakeTracker::get_acks_read_through() const {
 
 void HandshakeTracker::add_gaps(const HandshakeInput& input) {
   if (input.now - input.drained_through > kMaxHandshakeInputLag) {
-    gaps_.add_gap({wire::GAP_REASON_STALLED, input.drained_through, input.now});
+    add_total_gap({wire::GAP_REASON_STALLED, input.drained_through, input.now});
   }
   for (const CoverageGap& gap : input.gaps) {
-    if (gap.lost_fraction > kMaxIgnoredLoss) gaps_.add_gap(gap);
+    if (gap.lost_fraction <= kMaxIgnoredLoss) continue;
+    if (gap.reason != wire::GAP_REASON_CAPTURE_DROPS || input.lost_fraction == 0) {
+      add_total_gap(gap);
+      continue;
+    }
+    gaps_.add_gap(gap);
+    ack_losses_.add_gap(
+        {gap.reason, gap.start, gap.end,
+         std::clamp(gap.lost_fraction, input.lost_fraction, 1 - 1 / (kMaxLossRatio + 2))});
   }
   // If all segments cease while clients are connecting, the mirror is holding their ACKs.
   if (std::ranges::any_of(input.segments, [](const HandshakeSegments& segments) {
@@ -124,10 +134,16 @@ void HandshakeTracker::add_gaps(const HandshakeInput& input) {
   } else if (segment_time_ <= input.now - std::max(kMinAckTimeout, max_mirror_delay_) &&
              std::exchange(busy_completion_count_, 0) >= kMinBusyCompletionCount &&
              !awaited_acks_.empty()) {
-    gaps_.add_gap({wire::GAP_REASON_STALLED, segment_time_, input.now});
+    add_total_gap({wire::GAP_REASON_STALLED, segment_time_, input.now});
   }
   gaps_.remove_gaps_before(input.now - retention_);
-  recent_gaps_ = gaps_.get_gaps(archived_through_ - max_mirror_delay_, TimePoint::max());
+  ack_losses_.remove_gaps_before(archived_through_ - max_mirror_delay_);
+  recent_gaps_ = ack_losses_.get_gaps(TimePoint::min(), TimePoint::max());
+}
+
+void HandshakeTracker::add_total_gap(const CoverageGap& gap) {
+  gaps_.add_gap(gap);
+  ack_losses_.add_gap({wire::GAP_REASON_STALLED, gap.start, gap.end});
 }
 
 void HandshakeTracker::add_answer(const AnswerRecord& answer) {
@@ -343,11 +359,18 @@ double HandshakeTracker::get_completion_factor() const {
 
 bool HandshakeTracker::is_known(const JoinedSyn& handshake) const {
   const TimePoint start = handshake.syn.sample.time - max_mirror_delay_;
-  return handshake.answer_time <= get_known_through() &&
-         (handshake.syn.is_completed || handshake.ack_rank < get_expected_ack_fraction()) &&
-         std::ranges::none_of(recent_gaps_, [&](const CoverageGap& gap) {
-           return gap.end >= start && gap.start <= handshake.answer_time + timeout_;
-         });
+  double lost_fraction = 0;
+  for (const CoverageGap& gap : recent_gaps_) {
+    if (gap.end >= start && gap.start - timeout_ <= handshake.answer_time) {
+      lost_fraction = std::max(lost_fraction, gap.lost_fraction);
+    }
+  }
+  if (handshake.answer_time > get_known_through() || lost_fraction == 1) return false;
+  // An overloaded probe misses clients' ACKs as one of several links does.
+  const double counted_fraction =
+      lost_fraction > 0 ? kMaxClientIncompleteRatio * (1 - lost_fraction) / lost_fraction : 1;
+  return handshake.syn.is_completed ||
+         handshake.ack_rank < get_expected_ack_fraction() * std::min(counted_fraction, 1.0);
 }
 
 Duration HandshakeTracker::get_known_time(TimePoint start, TimePoint end) const {

@@ -26,6 +26,7 @@ struct HandshakeInput {
   TimePoint drained_through;                // Of the slower direction.
   std::vector<HandshakeSegments> segments;  // One per recorder, with the reverse one's answers.
   std::vector<CoverageGap> gaps;            // Of both directions, for at least kLifetime.
+  double lost_fraction = 0;  // Of an overloaded input, whose loss is independent of the packets.
 };
 
 class HandshakeTracker {
@@ -112,6 +113,7 @@ class HandshakeTracker {
   };
 
   void add_gaps(const HandshakeInput& input);
+  void add_total_gap(const CoverageGap& gap);
   void add_answer(const AnswerRecord& answer);
   void match_acks(const HandshakeSegments& segments, std::span<const Expiry> answers);
   void match_fast_open_acks();
@@ -141,7 +143,9 @@ class HandshakeTracker {
   TimePoint settled_through_;  // Both directions are read, or have a gap, up to here.
   TimePoint archived_through_;
   Coverage gaps_;
-  std::vector<CoverageGap> recent_gaps_;
+  // The same times. A gap with a lost_fraction below 1 lost its packets at random.
+  Coverage ack_losses_;
+  std::vector<CoverageGap> recent_gaps_;  // Of `ack_losses_`.
   std::vector<RankLimit> rank_limits_;
   std::vector<Batch> batches_;
   std::vector<RetainedSample> syn_buffer_;

@@ -37,7 +37,7 @@ void PacketRecorder::sample_packets(const PacketBatch& batch, Recording& recordi
   if (recording.peer_recorder) recording.peer_recorder->add_packets(batch);
   recording.silence_tracker.add_packets(batch.packet_count, now);
   if (!recording.sample_ring.is_sampling() && !recording.handshake_recorder.is_recording()) return;
-  const auto max_read_delay_ms = uint32_t(to_milliseconds(now - drained_through_) + 1);
+  const auto max_read_delay_ms = uint32_t(to_milliseconds(now - get_drained_through()) + 1);
   const PacketColumns columns(batch);
   if (recording.sample_ring.is_sampling()) {
     recording.sample_ring.add_packets(batch, columns, now, max_read_delay_ms);
@@ -96,7 +96,7 @@ std::optional<InputProgress> PacketRecorder::take_progress(Direction direction) 
   if (!recordings_[direction]) return std::nullopt;
   const std::lock_guard lock(progress_mutex_);
   const Coverage gaps = std::exchange(new_gaps_[direction], {});
-  return InputProgress{drained_through_, gaps.get_gaps(TimePoint::min(), TimePoint::max()),
+  return InputProgress{get_drained_through(), gaps.get_gaps(TimePoint::min(), TimePoint::max()),
                        double(new_packet_counts_[direction].exchange(0)),
                        std::exchange(new_lost_counts_[direction], 0)};
 }

@@ -59,6 +59,7 @@ class PacketRecorder final : public PacketSink {
   void report_lost_packets(Direction direction, double packet_count) override;
   void mark_flow_uncertain(Direction direction, const DigestInput& input) override;
   void mark_drained(TimePoint time) override;
+  void follow_progress(const SharedProgress& progress) override { shared_progress_ = progress; }
 
   // Null stops the recording of peers.
   void set_peer_recorder(std::unique_ptr<PeerRecorder> recorder);
@@ -76,10 +77,15 @@ class PacketRecorder final : public PacketSink {
 
  private:
   void sample_packets(const PacketBatch& batch, Recording& recording);
+  TimePoint get_drained_through() const {
+    return shared_progress_ ? std::max(drained_through_, shared_progress_->load())
+                            : drained_through_;
+  }
   void assign_lost_packets(Recording& recording) const;
 
   const Clock& clock_;
   const std::function<void()> on_surge_;
+  SharedProgress shared_progress_;  // Set while the input does not run.
   std::atomic<bool> records_peers_ = false;
   std::mutex recording_mutex_;                          // Taken once per batch.
   std::array<std::optional<Recording>, 2> recordings_;  // Indexed by Direction.

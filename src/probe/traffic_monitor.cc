@@ -134,7 +134,10 @@ void TrafficMonitor::add_table_slice(Direction direction, TimePoint now) {
   LinkTraffic& link = links_[direction];
   const Duration start_lag =
       std::exchange(link.input_lag, now - recorders_.get_drained_through(direction));
-  if (start_lag > kMaxNegligibleLag) slice.backlog = start_lag;
+  // An overloaded input keeps a steady lag, which adds no packets to a slice.
+  const bool is_overloaded = recorders_.get_lost_fraction(direction) > 0;
+  const Duration backlog = is_overloaded ? start_lag - link.input_lag : start_lag;
+  if (backlog > kMaxNegligibleLag) slice.backlog = backlog;
   slice.is_complete = lost_s <= kMaxNegligibleLoss * duration_s &&
                       std::max(start_lag, link.input_lag) <= kMaxInputLag &&
                       now - slice_start_ <= kMaxLiveSliceDuration;

@@ -111,5 +111,27 @@ TEST(ManagerConfigTest, EmptyExemptionListOverridesShorterPrefix) {
   EXPECT_EQ(count_exemptions("198.18.0.2/32"), 1);
 }
 
+TEST(ManagerConfigTest, LinkNamesTheProbesOfItsLag) {
+  const std::string link = R"(
+[[probes]]
+name = "first"
+address = "127.0.0.1:1"
+[[probes]]
+name = "second"
+address = "127.0.0.1:2"
+[[links]]
+id = "lag"
+kind = "customer"
+)";
+  const ManagerConfig config = parse_with_suffix(link + "probes = ['first', 'second']").value();
+  EXPECT_THAT(config.links.at(1).list_probe_names(), testing::ElementsAre("first", "second"));
+  EXPECT_EQ(config.own_nodes.at({Asn{64512}, Role::kProbe, "second"}).port, 2);
+  EXPECT_FALSE(config.own_nodes.contains({Asn{64512}, Role::kProbe, "lag"}));
+  EXPECT_THAT(get_error_message(link + "probes = ['first', 'first']"), HasSubstr("distinct"));
+  EXPECT_THAT(get_error_message(link + "probes = 'third'"), HasSubstr("no [[probes]] entry"));
+  EXPECT_THAT(get_error_message(link + "probes = 'first'\nprobe = '127.0.0.1:3'"),
+              HasSubstr("either probe or probes"));
+}
+
 }  // namespace
 }  // namespace bifrost

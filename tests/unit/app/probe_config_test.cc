@@ -70,5 +70,65 @@ TEST(ProbeConfigTest, AcceptsExactlyTheValidAndDisjointVlans) {
   }));
 }
 
+constexpr std::string_view kTrunk = R"(name = "trunk"
+type = "af_packet"
+interface = "eth0"
+direction = "in"
+split = "vlan"
+[[inputs]]
+name = "port"
+type = "af_packet"
+interface = "eth1"
+direction = "host"
+[[links]]
+id = "whole"
+inputs = "port"
+)";
+
+Result<ProbeConfig> parse_probe_links(const std::string& links) {
+  return parse_probe_input(std::string(kTrunk) + links);
+}
+
+TEST(ProbeConfigTest, WithoutLinksTheProbeHasOneWithItsName) {
+  const ProbeConfig config =
+      parse_probe_input("type = 'af_packet'\ninterface = 'eth0'\ndirection = 'host'").value();
+  ASSERT_EQ(config.links.size(), 1);
+  EXPECT_EQ(config.links[0].id.value, "edge");
+  EXPECT_EQ(config.links[0].get_store_options(config.store).link_rate, PacketRate{2e6});
+  EXPECT_EQ(config.inputs[0].thread_count, 1);
+}
+
+TEST(ProbeConfigTest, SlowLinksNeedNoThreadAndLittleMemory) {
+  const ProbeConfig config = parse_probe_links("[[links]]\nid = 'a'\nvlans = [0, 7]").value();
+  EXPECT_EQ(config.links.at(1).input_indexes, std::vector<size_t>{0});
+  EXPECT_EQ(config.links[1].identifiers, (LinkIdentifiers{{0, {}}, {7, {}}}));
+  EXPECT_EQ(config.inputs[0].thread_count, 1);
+  EXPECT_EQ(config.inputs[1].thread_count, 0);
+  EXPECT_EQ(std::get<AfPacketOptions>(config.inputs[1].source).ring_bytes, 4 << 20);
+  EXPECT_EQ(parse_probe_links("link_rate_pps = 1e6").value().inputs[1].thread_count, 1);
+}
+
+TEST(ProbeConfigTest, RejectsAmbiguousLinks) {
+  std::string many_links;
+  for (size_t index = 0; index < kMaxProbeLinkCount; ++index) {
+    many_links += fmt::format("id = 'l{0}'\nvlans = {0}\n[[links]]\n", index);
+  }
+  for (const auto& [link, message] : std::map<std::string, std::string>{
+           {"id = 'whole'\nvlans = 1", "link whole is listed twice"},
+           {"id = 'a'", "needs inputs, vlans or tunnel_ids"},
+           {"id = 'a'\ninputs = 'port'", "input port belongs to link whole"},
+           {"id = 'a'\ninputs = 'other'", "no [[inputs]] table has the name"},
+           {"id = 'a'\ninputs = 'trunk'", "the link needs vlans"},
+           {"id = 'a'\ntunnel_ids = 1", "no input has split = \"tunnel_id\""},
+           {"id = 'a'\nvlans = 4095", "from 0 to 4094"},
+           {"id = 'a'\nin_vlans = 1", "any other input needs vlans"},
+           {"id = 'a'\nvlans = 1\n[[links]]\nid = 'b'\nvlans = 1", "belongs to link a too"},
+           {many_links, "exceed the limit of 512"}}) {
+    const Result<ProbeConfig> config = parse_probe_links("[[links]]\n" + link);
+    ASSERT_FALSE(config) << link;
+    EXPECT_NE(config.error().message.find(message), std::string::npos) << config.error().message;
+  }
+}
+
 }  // namespace
 }  // namespace bifrost

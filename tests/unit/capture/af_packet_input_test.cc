@@ -113,6 +113,7 @@ TEST_F(AfPacketInputTest, ReportsKernelDropsAsAGapWithTheirFraction) {
   open_inputs({});
   send_packets("peer", make_syn(0), 20'000);
   drain_inputs();
+  drain_inputs();  // The first call ends at the gap, with a backlog.
   ASSERT_EQ(sink_.gaps[kIn].size(), 1);
   EXPECT_EQ(sink_.gaps[kIn][0].reason, wire::GAP_REASON_CAPTURE_DROPS);
   EXPECT_DOUBLE_EQ(sink_.gaps[kIn][0].lost_fraction, 1 - sink_.packets[kIn].size() / 20'000.0);

@@ -7,15 +7,15 @@
 namespace bifrost {
 namespace {
 
-// Returns the indexes of the checks, 100 ms apart, after which the backlog is discarded.
-std::vector<size_t> find_discarding_checks(const std::vector<size_t>& block_counts) {
+// Returns the indexes of the checks, 100 ms apart, at which blocks may be skipped.
+std::vector<size_t> find_skipping_checks(const std::vector<size_t>& block_counts) {
   OverloadDetector detector;
   std::vector<size_t> indexes;
   for (size_t index = 0; index < block_counts.size(); ++index) {
     const TimePoint now(100s + 100ms * index);
     if (block_counts[index] == 0) {
       detector.record_empty_ring();
-    } else if (detector.is_check_due(now) && detector.check_backlog(block_counts[index], now)) {
+    } else if (detector.get_read_probability(block_counts[index], now) < 1) {
       indexes.push_back(index);
     }
   }
@@ -23,12 +23,12 @@ std::vector<size_t> find_discarding_checks(const std::vector<size_t>& block_coun
 }
 
 TEST(OverloadDetector, KeepsTheBacklogOfAPause) {
-  EXPECT_TRUE(find_discarding_checks({1, 256, 150, 50, 0, 1, 256, 0}).empty());
+  EXPECT_TRUE(find_skipping_checks({1, 256, 150, 50, 0, 1, 256, 0}).empty());
 }
 
-TEST(OverloadDetector, DiscardsABacklogThatDoesNotShrinkAndSoonerWhileOverloaded) {
-  EXPECT_EQ(find_discarding_checks({1, 10, 20, 0, 1, 10, 10}), (std::vector<size_t>{2, 5, 6}));
-  EXPECT_EQ(find_discarding_checks({256, 250, 244}), std::vector<size_t>{2});
+TEST(OverloadDetector, SkipsPartOfABacklogThatDoesNotShrinkAndSoonerWhileOverloaded) {
+  EXPECT_EQ(find_skipping_checks({1, 10, 20, 0, 1, 10, 10}), (std::vector<size_t>{2, 5, 6}));
+  EXPECT_EQ(find_skipping_checks({256, 250, 244}), std::vector<size_t>{2});
 }
 
 }  // namespace

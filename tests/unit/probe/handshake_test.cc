@@ -482,5 +482,21 @@ TEST_F(HandshakeTest, ThinningKeepsEveryOutcomeRight) {
   EXPECT_EQ(decode_index_set(report.completed(), samples.size()).value(), client_indexes);
 }
 
+TEST_F(HandshakeTest, OverloadedInputShowsAFloodButNoFailingClients) {
+  // The probe captures a fifth of the clients' ACKs.
+  add_flow({.spec = syn_, .pps = 2000, .answered_share = 1, .completed_share = 0.2});
+  run_overloaded(4s, 2000, 5);
+  const Outcomes clients = count_outcomes(request_report(3s));
+  EXPECT_GT(clients.completed_count, 500);
+  EXPECT_LT(clients.answered_count, 1.2 * clients.completed_count);
+
+  syn_ = make_spec("198.18.0.2");
+  add_flow({.spec = syn_, .pps = 4000, .answered_share = 1});
+  run_overloaded(4s, 6000, 5);
+  const Outcomes flood = count_outcomes(request_report(3s));
+  EXPECT_GT(flood.answered_count, 50);
+  EXPECT_EQ(flood.completed_count, 0);
+}
+
 }  // namespace
 }  // namespace bifrost

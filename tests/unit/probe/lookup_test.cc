@@ -237,5 +237,16 @@ TEST_F(LookupTest, ReportsADisconnectedInputInItsHealth) {
   EXPECT_TRUE(service_->check_inputs());
 }
 
+TEST_F(LookupTest, OnlyTheSegmentsOfAPossiblyMergedPacketAreUnknown) {
+  const std::vector<Sample> samples = generate_packets(syn_flow_, 3);
+  const Flow other_flow{.spec = syn_flow_.spec, .has_random_ports = true};
+  sink_->mark_flow_uncertain(kOut, samples[0].input);
+  const wire::DirectionResult result = look_up(samples);
+  EXPECT_EQ(count_matches(result), 1);
+  EXPECT_EQ(count_unknown(result), 2);
+  EXPECT_EQ(result.gaps_size(), 1);
+  EXPECT_EQ(count_unknown(look_up(generate_packets(other_flow, 10))), 0);
+}
+
 }  // namespace
 }  // namespace bifrost

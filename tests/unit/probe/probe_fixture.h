@@ -104,6 +104,20 @@ class ProbeTest : public testing::Test {
     sink_->mark_drained(loop_.now());
   }
 
+  // Reports that the input has lost `factor` - 1 times the `recorded_pps` of each direction.
+  void run_overloaded(Duration duration, double recorded_pps, double factor) {
+    constexpr Duration kInterval = 20ms;
+    for (Duration elapsed{}; elapsed < duration; elapsed += kInterval) {
+      loop_.run_for(kInterval);
+      drain_flows();
+      for (const Direction direction : kDirections) {
+        sink_->report_lost_packets(direction, (factor - 1) * recorded_pps * to_seconds(kInterval));
+        sink_->report_gap(direction, {wire::GAP_REASON_CAPTURE_DROPS, loop_.now() - kInterval,
+                                      loop_.now(), 1 - 1 / factor});
+      }
+    }
+  }
+
   // Returns the SYN-ACK for `syn`.
   static PacketSpec make_answer(const DigestInput& syn, uint32_t sequence) {
     return {.source = syn.get_destination(),
