@@ -1,19 +1,12 @@
 #include "app/flow_config.h"
 
-#include "common/text.h"
+#include "common/ifindex.h"
 
 namespace bifrost {
 namespace {
 
 constexpr uint16_t kDefaultFlowPort = 6343;
 constexpr size_t kMaxSampledLinkCountPerMember = 4096;
-
-Result<uint32_t> parse_ifindex(std::string_view text) {
-  const std::optional<uint64_t> ifindex = parse_unsigned(text, UINT32_MAX);
-  if (!ifindex || *ifindex == 0)
-    return make_input_error("{} is not an ifIndex from 1 to {}", quote_text(text), UINT32_MAX);
-  return uint32_t(*ifindex);
-}
 
 void add_link_interfaces(const TomlTable& table, const LinkId& link, FlowConfig& config) {
   const IpAddress address = table.get("exporter", parse_address);

@@ -13,10 +13,10 @@ constexpr int kReceiveBufferBytes = 4 << 20;  // The kernel limits it to net.cor
 }  // namespace
 
 Result<> FlowListener::start_listening(const Endpoint& endpoint) {
-  Port& port = ports_.emplace_back();
-  BIFROST_ASSIGN(port.socket, bind_socket(endpoint, SOCK_DGRAM));
-  BIFROST_TRY(
-      set_socket_option(port.socket, SOL_SOCKET, SO_RCVBUF, "SO_RCVBUF", kReceiveBufferBytes));
+  if (ports_.contains(endpoint)) return {};
+  BIFROST_ASSIGN(FileDescriptor socket, bind_socket(endpoint, SOCK_DGRAM));
+  BIFROST_TRY(set_socket_option(socket, SOL_SOCKET, SO_RCVBUF, "SO_RCVBUF", kReceiveBufferBytes));
+  Port& port = ports_[endpoint] = {std::move(socket)};
   port.descriptor_watch =
       loop_.watch_descriptor(port.socket.get(), [this, &port] { receive_datagrams(port.socket); });
   spdlog::info("receiving flow export on {}", get_local_endpoint(port.socket));

@@ -1,7 +1,7 @@
 // Receives the UDP datagrams of flow exporters at a manager. Each port takes every protocol.
 #pragma once
 
-#include <list>
+#include <map>
 
 #include "common/files.h"
 #include "flow/flow_collector.h"
@@ -13,6 +13,7 @@ class FlowListener {
  public:
   FlowListener(AsioLoop& loop, FlowCollector& collector) : loop_(loop), collector_(collector) {}
 
+  // Does nothing if it already listens there.
   Result<> start_listening(const Endpoint& endpoint);
   FlowCollector& get_collector() const { return collector_; }
 
@@ -26,7 +27,7 @@ class FlowListener {
 
   AsioLoop& loop_;
   FlowCollector& collector_;
-  std::list<Port> ports_;
+  std::map<Endpoint, Port> ports_;
 };
 
 }  // namespace bifrost

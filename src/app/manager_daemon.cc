@@ -90,12 +90,17 @@ Result<> run_manager(const std::filesystem::path& config_path) {
     notifier.emplace(manager, std::move(sender));
   }
   std::optional<FlowListener> flows;
-  if (!config.flows.listen.empty()) {
-    BIFROST_ASSIGN(auto file_system, open_file_system(data_directory / "flow_rates"));
-    flows.emplace(loop, manager.start_flow_collector(config.flows, config.detector, file_system));
-    for (const Endpoint& endpoint : config.flows.listen)
+  const auto apply_flow_settings = [&](const ManagerConfig& settings) -> Result<> {
+    if (!flows && !settings.flows.listen.empty()) {
+      BIFROST_ASSIGN(auto file_system, open_file_system(data_directory / "flow_rates"));
+      flows.emplace(loop, manager.start_flow_collector({}, settings.detector, file_system));
+    }
+    for (const Endpoint& endpoint : settings.flows.listen)
       BIFROST_TRY(flows->start_listening(endpoint));
-  }
+    if (flows) flows->get_collector().set_config(settings.flows);
+    return {};
+  };
+  BIFROST_TRY(apply_flow_settings(config));
   ManagerMetrics metrics(manager);
 
   runtime->add_health_check([&]() -> Result<> {
@@ -107,7 +112,7 @@ Result<> run_manager(const std::filesystem::path& config_path) {
   runtime->add_settings_reloader("[api], [policy], [[prefixes]] and [[links]]", [&]() -> Result<> {
     BIFROST_ASSIGN(const ManagerConfig reloaded, read_manager_config(config_path));
     BIFROST_TRY(api->reload(reloaded.api));
-    if (flows) flows->get_collector().set_config(reloaded.flows);
+    BIFROST_TRY(apply_flow_settings(reloaded));
     apply_settings(reloaded, manager);
     replace_link_nodes(reloaded.own_nodes, own_nodes);
     update_peers();

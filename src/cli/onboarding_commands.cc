@@ -2,6 +2,7 @@
 
 #include "api/document.h"
 #include "common/command.h"
+#include "common/ifindex.h"
 #include "onboarding/member_keys.h"
 #include "onboarding/member_layout.h"
 #include "onboarding/member_setup.h"
@@ -138,8 +139,17 @@ void add_link_options(CLI::App& command, LinkSetup& setup) {
                     "The same for outbound packets")
       ->needs(feed_in);
   feed_in->needs("--feed-out");
+  auto* exporter =
+      add_parsed_option(command, "--exporter", "ADDRESS", setup.exporter, parse_address,
+                        "The router that exports the link's flows, in place of a probe")
+          ->excludes(probe, feed_in);
+  add_parsed_option(command, "--ifindex", "INDEX", setup.ifindexes, parse_ifindex,
+                    "The link's interfaces at its exporter")
+      ->delimiter(',')
+      ->needs(exporter);
+  exporter->needs("--ifindex");
   command.add_flag("--unprobed", setup.is_unprobed, "The link has no probe")
-      ->excludes(probe, feed_in);
+      ->excludes(probe, feed_in, exporter);
 }
 
 void add_member_commands(CLI::App& app, const ArgumentsPointer& arguments) {

@@ -36,7 +36,7 @@ class Manager {
   // Loads the stored registers, and then the stored events. Call once, before the loop runs.
   Result<> start();
 
-  // Call at most once, before the loop runs. `file_system` may be null.
+  // Call at most once. `file_system` may be null.
   FlowCollector& start_flow_collector(FlowConfig config, DetectorOptions detector,
                                       std::shared_ptr<FileSystem> file_system);
   // Offers the sFlow samples that are addressed to this member's prefixes to its incidents.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "common/ifindex.h"
 #include "onboarding/member_keys.h"
 #include "onboarding/member_layout.h"
 #include "onboarding/starter_config.h"
@@ -33,7 +34,8 @@ Result<Endpoint> choose_address(const Member& member, const std::optional<Endpoi
 }
 
 // Checks that `link` is new, and returns a port that no probe uses.
-Result<uint16_t> check_existing_links(const path& config_file, const Link& link) {
+Result<uint16_t> check_existing_links(const path& config_file, const LinkSetup& setup) {
+  const Link& link = setup.link;
   BIFROST_ASSIGN(const TomlTable root, read_toml_file(config_file));
   std::set<uint16_t> used_ports;
   for (const TomlTable& table : root.get_tables("links")) {
@@ -42,6 +44,11 @@ Result<uint16_t> check_existing_links(const path& config_file, const Link& link)
     }
     if (const auto probe = table.get_optional("probe", parse_endpoint)) {
       used_ports.insert(probe->port);
+    }
+    if (table.get_optional("exporter", parse_address) != setup.exporter) continue;
+    for (const uint32_t ifindex : table.get_list("ifindexes", parse_ifindex)) {
+      if (std::ranges::count(setup.ifindexes, ifindex) > 0)
+        return make_input_error("ifIndex {} belongs to link {}", ifindex, table.get_name("id"));
     }
   }
   uint16_t port = kFirstProbePort;
@@ -64,8 +71,11 @@ Result<> validate_link(const LinkSetup& setup, Asn local_asn) {
   if (std::ranges::count(setup.peer_asns, local_asn) > 0)
     return make_input_error("--peer-asn is this member's own ASN");
   if (!setup.is_unprobed && setup.interface.empty() && !setup.feed_in) {
-    return make_input_error("expected --interface, --feed-in with --feed-out, or --unprobed");
+    return make_input_error(
+        "expected --interface, --feed-in with --feed-out, --exporter or --unprobed");
   }
+  if (link.is_scrubber() && setup.exporter)
+    return make_input_error("--exporter is not valid with --kind scrubber");
   return {};
 }
 
@@ -130,6 +140,7 @@ Result<FileChanges> initialize_member(const path& directory, const MemberSetup& 
 
 Result<FileChanges> add_link(const path& directory, LinkSetup setup) {
   BIFROST_ASSIGN(Member member, read_member_file(directory / kMemberFile));
+  setup.is_unprobed |= setup.exporter.has_value();
   BIFROST_TRY(validate_link(setup, member.asn));
   Link& link = setup.link;
   if (link.kind != wire::LINK_KIND_IXP && !setup.peer_asns.empty()) {
@@ -138,7 +149,7 @@ Result<FileChanges> add_link(const path& directory, LinkSetup setup) {
   }
   BIFROST_ASSIGN(
       const uint16_t free_port,
-      check_existing_links(directory / get_manager_config_file(member.managers[0].name), link));
+      check_existing_links(directory / get_manager_config_file(member.managers[0].name), setup));
 
   FileChanges changes;
   if (!setup.is_unprobed) {
@@ -149,7 +160,7 @@ Result<FileChanges> add_link(const path& directory, LinkSetup setup) {
   for (const ManagerAddress& manager : member.managers) {
     BIFROST_ASSIGN(
         changes.emplace_back(),
-        append_toml(directory / get_manager_config_file(manager.name), format_manager_link(link)));
+        append_toml(directory / get_manager_config_file(manager.name), format_manager_link(setup)));
   }
   const size_t neighbor_count = member.neighbors.size();
   for (const Asn peer : setup.peer_asns) {

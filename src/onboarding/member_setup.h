@@ -23,6 +23,8 @@ struct LinkSetup {
   std::string interface;  // For nftables, and for capture unless there are feeds.
   std::optional<Endpoint> feed_in;
   std::optional<Endpoint> feed_out;
+  std::optional<IpAddress> exporter;  // Sends the flows of `ifindexes`, in place of a probe.
+  std::vector<uint32_t> ifindexes;
 };
 
 // Fails rather than replace an existing file.

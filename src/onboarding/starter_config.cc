@@ -114,11 +114,16 @@ std::string format_probe_config(const std::filesystem::path& directory, Asn asn,
          fmt::format(kFeedInputTemplate, *setup.feed_out, "out");
 }
 
-std::string format_manager_link(const Link& link) {
+std::string format_manager_link(const LinkSetup& setup) {
+  const Link& link = setup.link;
   std::string text =
       fmt::format("[[links]]\nid = \"{}\"\nkind = \"{}\"\n", link.id, to_string(link.kind));
   if (link.peer_asn != Asn{}) text += fmt::format("peer_asn = {}\n", link.peer_asn.value);
   if (link.probe) text += fmt::format("probe = \"{}\"\n", *link.probe);
+  if (setup.exporter) {
+    text += fmt::format("exporter = \"{}\"\nifindexes = [{}]\n", *setup.exporter,
+                        fmt::join(setup.ifindexes, ", "));
+  }
   return text + fmt::format("enforcer = {}\n", quote_toml(link.enforcer_name));
 }
 

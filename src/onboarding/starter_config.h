@@ -16,7 +16,7 @@ std::string format_probe_config(const std::filesystem::path& directory, Asn asn,
                                 const LinkSetup& setup);
 
 // Tables to append to a manager's and an nftables enforcer's configuration.
-std::string format_manager_link(const Link& link);
+std::string format_manager_link(const LinkSetup& setup);
 std::string format_enforcer_link(const LinkSetup& setup);
 
 }  // namespace bifrost
