@@ -95,7 +95,7 @@ export function formatOverride({mode, rate_pps: pps, rate_bps: bps}) {
 /** @param {LinkEvidence} evidence */
 export function formatEvidence(evidence) {
   const {evidence_grade: grade, match_count: count} = evidence;
-  if (count === 0) return grade ?? '–';
+  if (count === 0) return grade || '–';
   const bound = Math.max(evidence.false_match_bound, 1e-300).toExponential(0);
   // A sampled link's own member counts its samples, and claims no bound.
   const text = evidence.false_match_bound === 1 ? formatCount(count, 'sample', 'samples') :

@@ -14,6 +14,8 @@ namespace {
 constexpr uint32_t kMaxUsefulSamplingRate = 100'000;
 // A larger step of a sequence number is a restart of the exporter.
 constexpr uint32_t kMaxSequenceGap = 1 << 16;
+constexpr uint32_t kSflowInternalIfindex = 0x3fffffff;
+constexpr std::string_view kNoInterface = "no_interface";
 constexpr std::string_view kNoSamplingRate = "no_sampling_rate";
 
 void count_datagram(const std::string& outcome) {
@@ -86,8 +88,8 @@ Result<> FlowReceiver::decode_datagram(const Endpoint& sender, ByteSpan bytes) {
   for (const auto& [outcome, count] : counts) count_records(version == 0, outcome, count);
   count_datagram(datagram.undecoded_set_count > 0 ? "no_template" : "accepted");
   // Until its templates and rates have arrived, the absence of records shows nothing.
-  if (datagram.undecoded_set_count == 0 && !counts.contains(kNoSamplingRate) &&
-      (version == 0 || !counts.empty())) {
+  const bool is_usable = counts.empty() ? version == 0 : counts.size() > counts.count(kNoInterface);
+  if (is_usable && datagram.undecoded_set_count == 0 && !counts.contains(kNoSamplingRate)) {
     if (!is_live(exporter)) exporter.live_start = clock_.now();
     exporter.last_time = clock_.now();
   }
@@ -132,6 +134,9 @@ std::string_view FlowReceiver::add_record(const IpAddress& address, Exporter& ex
     if (header != nullptr && !callbacks_.on_other_header(*header)) return "overflow";
     if (config.links.empty() || config.ignored_ifindexes.contains(record.input_ifindex))
       return header != nullptr ? "accepted" : "ignored";
+    // The router itself has sent the packet.
+    if (record.input_ifindex == 0 || record.input_ifindex == kSflowInternalIfindex)
+      return kNoInterface;
     record_warning("flow_unmapped",
                    fmt::format("flow exporter {} reports packets from ifIndex {}; add it to the "
                                "ifindexes of a link, or to the exporter's ignored_ifindexes",
@@ -161,10 +166,11 @@ void FlowReceiver::check_exporters() {
   if (addresses.empty()) return clear_warning("flow_silent");
   set_warning(
       "flow_silent",
-      fmt::format("flow exporter {} has sent nothing usable for {} s, so the rates of its links "
-                  "are unknown; NetFlow and IPFIX need their templates, and an announced or "
-                  "configured sampling_rate (1 if the router does not sample)",
-                  fmt::join(addresses, ", "), kSilenceTimeout / 1s));
+      fmt::format(
+          "flow exporter {} has sent nothing usable for {} s, so the rates of its links are "
+          "unknown; records need an input interface, and those of NetFlow and IPFIX also a "
+          "template and an announced or configured sampling_rate (1 if the router does not sample)",
+          fmt::join(addresses, ", "), kSilenceTimeout / 1s));
 }
 
 std::optional<TimePoint> FlowReceiver::find_live_start(const LinkId& link) const {

@@ -49,6 +49,29 @@ TEST(ManagerConfigTest, RejectsInconsistentLinks) {
               HasSubstr("manager.toml:28"));
 }
 
+TEST(ManagerConfigTest, MapsAnExportersInterfacesToLinks) {
+  const std::string link = "[[links]]\nkind = 'external'\nexporter = '192.0.2.1'\n";
+  const auto config =
+      parse_with_suffix(link + "id = 'c'\nifindexes = [5, 6]\n" +
+                        "[[flows.exporters]]\naddress = '192.0.2.1'\nsampling_rate = 64")
+          .value();
+  const ExporterConfig& exporter = config.flows.exporters.at(*parse_address("192.0.2.1"));
+  EXPECT_EQ(exporter.links.at(6), LinkId{"c"});
+  EXPECT_EQ(exporter.sampling_rate, 64);
+  EXPECT_TRUE(config.links.at(1).is_sampled);
+  EXPECT_EQ(config.flows.listen.at(0).port, 6343);
+  EXPECT_EQ(config.policy.defaults.sampled_link_mode, wire::POLICY_MODE_MANUAL);
+  EXPECT_THAT(parse_with_suffix("")->flows.listen, testing::IsEmpty());
+
+  EXPECT_THAT(
+      get_error_message(link + "id = 'c'\nifindexes = 5\n" + link + "id = 'd'\nifindexes = 5"),
+      HasSubstr("ifIndex 5 of 192.0.2.1 belongs to link c"));
+  EXPECT_THAT(get_error_message(link + "id = 'c'"), HasSubstr("list the interfaces"));
+  EXPECT_THAT(get_error_message(link + "id = 'c'\nifindexes = 0"), HasSubstr("is not an ifIndex"));
+  EXPECT_THAT(get_error_message("exporter = '192.0.2.1'\nifindexes = 5"),
+              HasSubstr("a probe or an exporter"));
+}
+
 TEST(ManagerConfigTest, ReadsPrefixSettings) {
   const std::string entry = "[[prefixes]]\nprefix = '198.18.0.0/24'\n";
   const std::string sources = "never_limit_sources = ['192.0.2.9', '2001:db8::1', '192.0.2.0/24']";

@@ -169,6 +169,14 @@ TEST_F(FlowCollectorTest, KeepsTheSamplesOfItsLinksWhenOneIsAdded) {
   EXPECT_NEAR(get_pps("aa"), 2e6, 3e5);
 }
 
+TEST_F(FlowCollectorTest, ExporterWithoutInputInterfacesIsSilent) {
+  const CounterWatcher records("sflow_samples_total", {{"outcome", "no_interface"}});
+  for (const uint32_t ifindex : {0, 0x3fffffff})
+    send(encode_sflow(std::array{make_packet({})}, ifindex, 1));
+  EXPECT_EQ(records.get_increase(), 2);
+  EXPECT_FALSE(collector_->is_receiving(LinkId{"a"}));
+}
+
 TEST_F(FlowCollectorTest, GuessesNoSamplingRate) {
   const CounterWatcher records("flow_records_total", {{"outcome", "no_sampling_rate"}});
   send_flow(make_packet({}), 1000, 1s);
