@@ -637,6 +637,7 @@ components:
             $ref: "#/components/schemas/Direction"
             description: '"out" for an ingress on an unprobed link; link is then the outbound one.'
           share: {type: number, description: Of all traced traffic before the limits.}
+          evidence_grade: {enum: [digest, sampled, flow], description: See flows.md.}
           match_count: {type: integer}
           false_match_bound: {type: number}
           offered_pps: {type: number}
@@ -646,7 +647,8 @@ components:
           reason:
             enum: [handshakes_incomplete, signature_matched, above_ceiling, limit_exceeded,
                    handshakes_complete, within_ceiling, outside_signature, negligible_share,
-                   too_few_labels, no_ceiling, within_budget, possible_crowd, unspecified]
+                   too_few_labels, no_ceiling, within_budget, possible_crowd, suspect,
+                   unspecified]
             description: '"unspecified" in incidents that were closed before release 0.4.0.'
           explanation: {type: string, description: The reason in words.}
           limit_state:
@@ -683,7 +685,7 @@ components:
           classes: {type: object, description: As in a lease.}
           matched_pps: {type: number}
           legitimate_loss_fraction: {type: number}
-          reason: {enum: [within_budget, possible_crowd, harmful, manual_mode, observe_mode]}
+          reason: {enum: [within_budget, possible_crowd, suspect, harmful, manual_mode, observe_mode]}
           explanation: {type: string}
           command: {type: [string, "null"], description: Null in observe mode.}
 
@@ -947,6 +949,15 @@ components:
             name: {type: string}
             role: {enum: [operator, read_only]}
         probes: {type: array, items: {$ref: "#/components/schemas/Probe"}}
+        sampled_links:
+          type: array
+          items:
+            type: object
+            required: [link, kind, receiving]
+            properties:
+              link: {type: string}
+              kind: {type: string}
+              receiving: {type: boolean, description: False while its exporter is silent.}
         has_unprobed_edge_links: {type: boolean, description: Floods from such links are limited outbound.}
         replicas: {type: array, items: {$ref: "#/components/schemas/PeerManager"}}
         neighbors: {type: array, items: {$ref: "#/components/schemas/PeerManager"}}

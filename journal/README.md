@@ -22,6 +22,7 @@ Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attem
 - [attribution-failures](attribution-failures.md): Wrong shares, transit links and hidden entries.
 - [path-reconstruction](path-reconstruction.md): Paths with unobserved links. *Partly superseded.*
 - [link-kinds](link-kinds.md): IXP ports and scrubbers.
+- [sampled-links](sampled-links.md): Flow export in place of a probe.
 - [ixp-peers](ixp-peers.md): Naming and limiting one peer of an IXP port.
 - [routing-loops](routing-loops.md): Loops, the order of two entries, and stalled mirrors.
 - [outbound-rates](outbound-rates.md): The own rate of an outbound link. *Partly superseded.*

@@ -90,6 +90,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} skips sFlow headers as {{ $labels.outcome }}"}
+      - alert: BifrostExporterSilent
+        expr: bifrost_flow_silent_exporters > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has no rates for some of its sampled links"}
       - alert: BifrostAlertIgnored
         expr: >
           increase(bifrost_ignored_alerts_total[10m]) > 0

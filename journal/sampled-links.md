@@ -1,0 +1,47 @@
+# Sampled links
+
+## Problem
+
+A transit ISP has flow export on every port and a mirror on none. With 3ceab89, a link without a probe was never named and hosted no limit,
+IPFIX was rejected as "sFlow version 655884", and a member without probes had no detector and no rates.
+
+## Evidence
+
+| Option | Result |
+|---|---|
+| Feed the sampled packets to an unmodified probe | At 1:100 it names the link, with 26 pps for 3,000. At 1:2,000, 4,096 samples give 2 matches, and the test needs 16. It also answers "not seen" for the other 4,094 |
+| The link answers `unknown` for each sample that it lacks | Correct, but every sampled link becomes a gap. 300 customer links times 4,096 samples exceed an answer's 2^20 pairs (calculated) |
+| Send the link's headers through an alliance-wide round, as for links that hide an entry | Gives paths, and so reentries and IXP crossings. It costs a second request and a round at every member, and that stream has no handshakes, so its groups would not be the victim's. Not built |
+| **Return the headers with the answer, and look them up only at the victim's probes** | Chosen. One local lookup. The result is added to the victim's own stream as an ordinary entry, so verdicts, rules, proposals and renewals are unchanged. The rates travel in `flow_links`, which 3ceab89 ignores |
+
+The price is that a sampled entry has no path. A reentry on a sampled link is listed as an ingress, and a member's outbound entry stays
+beside it. A sampled IXP port is not named while another member's probe shows the flood leaving toward an IXP.
+
+Having the hosting member compare the order's samples with its own headers was dropped: the requester got them from that member, so the echo proves nothing.
+
+## Where the collector runs
+
+A probe process would give one copy of the state, but a first-day member would need a further daemon, certificate and connection, and
+`PacketBatch` has no weights. In the manager, each replica needs its own copy of the export, which `[sflow]` already required.
+`SampleProvider` lets it run the probe's detector, ceilings and profiles. It runs them on the sum of all sampled links. Ceilings per link would be sharper, but
+one sample a second is 2,000 pps, and the allowance for that error is 32 times the sampling rate on each link.
+
+## Rates
+
+A probe's last second does not work. At 1:2,000 a single sample of a client is a second of 2,000 pps, which would renew a limit of 50 pps.
+A fixed window of 10 s follows a flood's start and end 10 s late. The window therefore grows to 100 samples, and stops at a second that differs by 3 standard deviations.
+
+A flow record counted at its arrival makes a 60 s transfer a one-second spike of 60 times its rate. Counted at its own timestamps, the
+last second is always nearly empty, and the exporter's clock matters. Spreading it over the same duration after its arrival keeps steady rates right.
+
+## libfixbuf
+
+Debian 12 has 2.4.1, under the LGPL 3. With messages built for the purpose, that version
+
+- returned 1,000,000 records from a message of 33 bytes whose template has a length of 0, at which the test stopped,
+- read 7 bytes past a set that is shorter than its template, and
+- kept 68 bytes for each of 100,000 unknown elements.
+
+By its source, it also translates NetFlow 9 only for input that it reads itself, and cannot convert a packet section of fixed length. So Bifrost reads the
+set headers and templates of both protocols, and gives libfixbuf checked templates and one data set at a time. The guards
+are longer than a record decoder would be, so the library could be removed without a loss.
