@@ -221,7 +221,7 @@ std::string describe_traffic(const Json& resource) {
 }
 
 std::string describe_link(const Json& resource) {
-  const std::string link = resource.at("link");
+  std::string link = resource.at("link");
   if (resource.at("direction") != "in") return link + " (outbound)";
   if (resource.value("covers_whole_port", false)) return link + " (whole port)";
   if (!resource.contains("peers")) return link;
