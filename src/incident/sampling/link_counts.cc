@@ -75,6 +75,7 @@ bool matches_all_acks(const TrafficFilter& rule) {
 }  // namespace
 
 void LinkCounts::record_outcome(const RoundOutcome& outcome) {
+  const WeightedSamples& samples = outcome.result->get_samples();
   for (const auto& [asn, report] : outcome.reports) {
     MemberCounts& member = members_[asn];
     if (member.time > outcome.query_time) continue;
@@ -116,8 +117,13 @@ void LinkCounts::record_outcome(const RoundOutcome& outcome) {
       });
       if (counts.empty() || member.links.contains(link)) continue;
       for (const TrafficFilter& filter : *outcome.filters) {
-        counts[filter].time = time;
-        counts[filter].offered_pps = 0;
+        LinkCount& count = counts[filter];
+        // It also omits a link whose traffic began after the queried samples.
+        if (count.offered_pps > 0 && !samples.samples.empty() &&
+            count.time >= samples.get_newest_time())
+          continue;
+        count.time = time;
+        count.offered_pps = 0;
       }
       member.links[link] = std::move(counts);
     }

@@ -28,6 +28,19 @@ class LinkCountsTest : public testing::Test {
     return counts_.find_count(link_, filter_, outcome.query_time).value().offered_pps;
   }
 
+  // Returns the count after an answer without links, to a query for one sample of `sample_time`.
+  double record_empty_answer(Duration time, Duration sample_time) {
+    WeightedSamples samples;
+    samples.add_sample({.time = TimePoint(sample_time)});
+    RoundOutcome outcome{.query_time = TimePoint(time),
+                         .filters = std::make_shared<std::vector<TrafficFilter>>(1, filter_),
+                         .result = std::make_shared<RoundResult>(Asn{1}, std::move(samples))};
+    outcome.result->add_answer(link_.asn, {});
+    outcome.reports.try_emplace(link_.asn);
+    counts_.record_outcome(outcome);
+    return counts_.find_count(link_, filter_, outcome.query_time).value().offered_pps;
+  }
+
   const DirectedLink link_{Asn{2}, LinkId{"edge"}, wire::DIRECTION_IN};
   const TrafficFilter filter_{*parse_prefix("198.18.0.1"), wire::VECTOR_TCP_SYN};
   LinkCounts counts_;
@@ -43,6 +56,12 @@ TEST_F(LinkCountsTest, IgnoresLateReadingsOfDropsThatTheProbeCounts) {
   EXPECT_EQ(record_answer(10s, 3000, 45'000), 3000);
   for (const Duration time : {20s, 30s, 40s, 50s}) record_answer(time, 3000, 45'000);
   EXPECT_EQ(record_answer(60s, 3000, 195'000), 3000);
+}
+
+TEST_F(LinkCountsTest, OmittedLinkIsIdleOnlyUpToTheQueriedSamples) {
+  record_answer(100s, 3000, 0);
+  EXPECT_EQ(record_empty_answer(101s, 95s), 3000);
+  EXPECT_EQ(record_empty_answer(112s, 111s), 0);
 }
 
 }  // namespace
