@@ -31,7 +31,8 @@ DecisionService::DecisionService(EventLoop& loop, EventLog& event_log, RegisterS
                                  EnforcerPool& enforcers, const LeaseAudit& audit,
                                  const MergeIndex& merges, const Policy& policy,
                                  std::function<size_t()> get_replica_count,
-                                 std::function<Result<>()> check_membership)
+                                 std::function<Result<>()> check_membership,
+                                 ModeSelector select_mode)
     : loop_(loop),
       event_log_(event_log),
       enforcers_(enforcers),
@@ -40,6 +41,7 @@ DecisionService::DecisionService(EventLoop& loop, EventLog& event_log, RegisterS
       policy_(policy),
       get_replica_count_(std::move(get_replica_count)),
       check_membership_(std::move(check_membership)),
+      select_mode_(std::move(select_mode)),
       log_(loop, event_log),
       registers_(registers, enforcers.get_decisions(),
                  std::bind_front(&DecisionService::apply_decision, this)) {
@@ -200,8 +202,7 @@ Result<> DecisionService::check_approval(const Lease& lease, wire::LeaseState st
   const bool may_predate_revocation =
       state == wire::LEASE_STATE_REVOKED && !condition.state &&
       (decisions.is_revoked_directly(lease) || event_log_.get_state() != HistoryState::kCurrent) &&
-      (policy_.get_requester_policy(lease.requester).mode == wire::POLICY_MODE_MANUAL ||
-       decisions.count_revocations(lease) > 1);
+      (select_mode_(lease) == wire::POLICY_MODE_MANUAL || decisions.count_revocations(lease) > 1);
   if (!condition.revocation_id && !has_rule(state) &&
       (may_predate_revocation || decisions.has_revoked_approval(lease))) {
     return make_error(

@@ -46,11 +46,14 @@ class DecisionService {
   // a `version`, it follows every known decision.
   using Callback = std::function<void(Result<DecisionOutcome> outcome)>;
 
+  // Returns the policy mode of a lease that has no rule yet.
+  using ModeSelector = std::function<wire::PolicyMode(const Lease& lease)>;
+
   // Construct before the loop runs.
   DecisionService(EventLoop& loop, EventLog& event_log, RegisterStore& registers,
                   EnforcerPool& enforcers, const LeaseAudit& audit, const MergeIndex& merges,
                   const Policy& policy, std::function<size_t()> get_replica_count,
-                  std::function<Result<>()> check_membership);
+                  std::function<Result<>()> check_membership, ModeSelector select_mode);
 
   // Approving a revoked lease lifts the revocation. A lease in dry run is kInvalidArgument. Fails
   // with kConflict unless `condition` holds. If the revocation may have followed an approval,
@@ -109,6 +112,7 @@ class DecisionService {
   const Policy& policy_;
   std::function<size_t()> get_replica_count_;
   std::function<Result<>()> check_membership_;
+  ModeSelector select_mode_;
   DecisionLog log_;
   DecisionRegisters registers_;
 };

@@ -78,7 +78,8 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
   decisions_ = std::make_unique<DecisionService>(
       loop, event_log, registers, *enforcers_, *audit_, merges_, policy_,
       [this] { return get_replica_count(); },
-      [this, node = transport.get_local_node()] { return roster_.get()->check_membership(node); });
+      [this, node = transport.get_local_node()] { return roster_.get()->check_membership(node); },
+      std::bind_front(&LimitHandler::select_mode, limits_.get()));
   update_shared_prefix_warning(policy_, *roster_.get(), local_asn_);
   roster_.subscribe([this] {
     update_shared_prefix_warning(policy_, *roster_.get(), local_asn_);

@@ -105,6 +105,19 @@ TEST_F(ApprovalTest, RepetitionLiftsNoNewerRevocation) {
   EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_REVOKED);
 }
 
+// The request may be a delayed approval of the waiting lease.
+TEST_F(ApprovalTest, UnconditionalApprovalLiftsNoRevocationOnASharedPrefix) {
+  policy_.defaults.mode = wire::POLICY_MODE_AUTOMATIC;
+  policy_.defaults.shared_prefix_mode = wire::POLICY_MODE_MANUAL;
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  ASSERT_EQ(lease.state(), wire::LEASE_STATE_AWAITING_APPROVAL);
+  ASSERT_TRUE(revoke_lease(lease));
+  ASSERT_FALSE(approve_lease(lease));
+  EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_REVOKED);
+  EXPECT_TRUE(approve_lease(lease, wire::LEASE_STATE_REVOKED));
+}
+
 TEST_F(ApprovalTest, LiftingRestoresNoEarlierApproval) {
   start_member();
   const wire::LeaseStatus udp = order_filter(wire::VECTOR_UDP);
