@@ -13,7 +13,6 @@ namespace {
 constexpr Duration kConfirmationTimeout = 500ms;
 constexpr Duration kStartupTimeout = 2s;
 constexpr Duration kSendRetryInterval = 1s;
-constexpr Duration kMinSuspension = 100ms;  // Above the error of reading two clocks.
 constexpr const char* kMissingDecisionsDetail =
     "a disk was lost, and a manager replica that is unreachable may hold a revocation";
 

@@ -64,6 +64,7 @@ EnforcerPool::Enforcer& EnforcerPool::find_or_add_enforcer(const std::string& na
     Enforcer& enforcer = entry->second;
     enforcer.node = {transport_.get_local_node().asn, Role::kEnforcer, name};
     enforcer.view.name = name;
+    enforcer.nonces = std::make_unique<NonceIssuer>(loop_);
     enforcer.channel = std::make_unique<EnforcerChannel>(
         loop_, transport_, enforcer.node, first_command_id_,
         std::bind_front(&EnforcerPool::complete_request, this, std::cref(enforcer)));
@@ -90,7 +91,6 @@ bool EnforcerPool::is_superseded(const LeaseCopy& copy) const {
 }
 
 void EnforcerPool::begin_whole_table(Enforcer& enforcer, const wire::EnforcerStatus& status) {
-  std::ranges::copy(status.nonce_key(), enforcer.nonce_key.begin());
   enforcer.view.is_connected = true;
   enforcer.has_sent_whole_table = true;
   enforcer.leases.merge(enforcer.unlisted_leases);
@@ -170,7 +170,11 @@ void EnforcerPool::complete_status(const Enforcer& enforcer, TimePoint expiry,
 }
 
 void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus& status) {
-  const bool is_whole_table = status.nonce_key().size() == enforcer.nonce_key.size();
+  const bool is_whole_table = status.nonce_key().size() == NonceKey().size();
+  const PeerStatus peer = *transport_.get_peer_status(enforcer.node);
+  std::optional<NonceKey> key;
+  if (is_whole_table) std::ranges::copy(status.nonce_key(), key.emplace().begin());
+  enforcer.nonces->handle_status(peer, key);
   if (is_whole_table) begin_whole_table(enforcer, status);
   merge_decisions(enforcer, status, is_whole_table);
   enforcer.channel->handle_status();
@@ -193,8 +197,7 @@ void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus&
   }
 
   const TimePoint now = loop_.now();
-  const TimePoint status_time =
-      transport_.get_peer_status(enforcer.node)->to_local_time(status.time_ns());
+  const TimePoint status_time = peer.to_local_time(status.time_ns());
   for (wire::LeaseStatus lease_status : status.leases()) {
     Result<Lease> lease = from_wire(lease_status);
     if (!lease) continue;
@@ -393,39 +396,33 @@ std::vector<std::string> EnforcerPool::list_lease_ids_with_final_count() const {
   return lease_ids;
 }
 
-std::optional<TimePoint> EnforcerPool::get_enforcer_time(const Enforcer& enforcer) const {
-  const std::optional<PeerStatus> peer = transport_.get_peer_status(enforcer.node);
-  if (!peer || !enforcer.view.is_connected) return std::nullopt;
-  return loop_.now() + peer->clock_offset - peer->clock_error;
+std::optional<PeerStatus> EnforcerPool::find_connection(const std::string& enforcer_name) const {
+  const auto entry = enforcers_.find(enforcer_name);
+  if (entry == enforcers_.end() || !entry->second.view.is_connected) return std::nullopt;
+  return transport_.get_peer_status(entry->second.node);
 }
 
 std::string EnforcerPool::create_nonce(Asn requester, Duration age) const {
   std::string nonce;
   for (const auto& [name, enforcer] : enforcers_) {
-    if (const auto time = get_enforcer_time(enforcer); time && is_required(enforcer)) {
-      nonce += bifrost::create_nonce(enforcer.nonce_key, requester, *time - age);
-    }
+    if (const auto peer = find_connection(name); peer && is_required(enforcer))
+      nonce += enforcer.nonces->create_nonce(*peer, requester, age);
   }
   return nonce;
 }
 
 std::string EnforcerPool::advance_nonce(const std::string& enforcer_name, Asn requester,
                                         std::string_view nonce, Duration age) const {
-  const auto entry = enforcers_.find(enforcer_name);
-  const auto time = entry == enforcers_.end() ? std::nullopt : get_enforcer_time(entry->second);
-  const auto nonce_time =
-      time ? read_nonce(entry->second.nonce_key, requester, nonce) : std::nullopt;
-  if (!nonce_time || *nonce_time + age > *time) return "";
-  return bifrost::create_nonce(entry->second.nonce_key, requester, *nonce_time + age);
+  const auto peer = find_connection(enforcer_name);
+  return peer ? enforcers_.at(enforcer_name).nonces->advance_nonce(*peer, requester, nonce, age)
+              : "";
 }
 
 Result<> EnforcerPool::check_nonce(const std::string& enforcer_name, Asn requester,
                                    std::string_view nonce) const {
-  const auto entry = enforcers_.find(enforcer_name);
-  const auto time = entry == enforcers_.end() ? std::nullopt : get_enforcer_time(entry->second);
-  if (!time) return make_disconnection_error(enforcer_name);
-  const auto nonce_time = read_nonce(entry->second.nonce_key, requester, nonce);
-  if (nonce_time && *nonce_time > *time - kNonceLifetime) return {};
+  const auto peer = find_connection(enforcer_name);
+  if (!peer) return make_disconnection_error(enforcer_name);
+  if (enforcers_.at(enforcer_name).nonces->is_fresh(*peer, requester, nonce)) return {};
   return make_error(ErrorCode::kTimeout, "the nonce is invalid or has expired");
 }
 

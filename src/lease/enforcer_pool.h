@@ -19,7 +19,7 @@
 #include "lease/enforcer_channel.h"
 #include "lease/enforcer_view.h"
 #include "lease/final_drop_counts.h"
-#include "lease/nonce.h"
+#include "lease/nonce_issuer.h"
 
 namespace bifrost {
 
@@ -71,8 +71,7 @@ class EnforcerPool {
 
   // For the instant `age` ago. Empty when no enforcer is connected.
   std::string create_nonce(Asn requester, Duration age = {}) const;
-  // Returns the nonce of the instant `age` after that of `nonce`. Empty if `nonce` is invalid or
-  // that instant is in the future.
+  // See NonceIssuer.
   std::string advance_nonce(const std::string& enforcer_name, Asn requester, std::string_view nonce,
                             Duration age) const;
   // Fails with kUnavailable if the enforcer is not connected, and kTimeout for a stale nonce.
@@ -109,7 +108,7 @@ class EnforcerPool {
   struct Enforcer {
     NodeId node;
     EnforcerView view;
-    NonceKey nonce_key{};
+    std::unique_ptr<NonceIssuer> nonces;
     std::map<std::string, LeaseCopy> leases;
     // Missing from the whole table of an enforcer that has not read its router's rules yet.
     std::map<std::string, LeaseCopy> unlisted_leases;
@@ -146,8 +145,7 @@ class EnforcerPool {
   void add_affected_links(const Enforcer& enforcer, wire::LeaseStatus& status) const;
   wire::LeaseState get_state(const Enforcer& enforcer, const LeaseCopy& copy) const;
   wire::LeaseStatus get_status(const Enforcer& enforcer, const LeaseCopy& copy) const;
-  // Returns a lower bound on the enforcer's clock, or nullopt if it is not connected.
-  std::optional<TimePoint> get_enforcer_time(const Enforcer& enforcer) const;
+  std::optional<PeerStatus> find_connection(const std::string& enforcer_name) const;
 
   EventLoop& loop_;
   Transport& transport_;

@@ -19,6 +19,9 @@ using NonceKey = std::array<uint8_t, 16>;
 // Enough for 256 enforcers.
 inline constexpr size_t kMaxNonceSize = 4096;
 
+// A suspension of the host ends a key. This is above the error of reading two clocks.
+inline constexpr Duration kMinSuspension = 100ms;
+
 // A member with several enforcers concatenates one nonce for each.
 std::string create_nonce(const NonceKey& key, Asn requester, TimePoint enforcer_time);
 
