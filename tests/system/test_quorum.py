@@ -1,16 +1,11 @@
-"""Majority confirmation, versions and rolling upgrades, on a member's real daemons."""
+"""Majority confirmation and versions, on a member's real daemons."""
 
-import os
 import shutil
-import time
 from pathlib import Path
 
-import pytest
 from support.enforcement import INGRESS_ASN, list_leases, wait_for_leases
-from support.lab import BIN_DIRECTORY, Lab, run_program, send_request, wait_until
-from support.scenarios import VICTIM, VICTIM_ASN, make_alert, make_chain, make_flood
-
-PREVIOUS_BIN_DIRECTORY = os.environ.get("BIFROST_PREVIOUS_BIN_DIRECTORY")
+from support.lab import send_request, wait_until
+from support.scenarios import make_alert, make_chain, make_flood
 
 
 def start_limited_flood(start_lab, manager_count=2):
@@ -96,79 +91,3 @@ def test_enforcer_replaces_a_corrupt_register_file(start_lab):
     assert enforcer.read_metrics()["bifrost_register_read_errors_total"] == 1
     second.kill()
     assert first.request("DELETE", path).status == 200
-
-
-class PreviousReleaseLab(Lab):
-    def _run_command(self, command, *arguments):
-        program = Path(PREVIOUS_BIN_DIRECTORY).resolve() / "bifrost-lab"
-        return run_program(program, command, *arguments, "--directory", self.directory)
-
-
-@pytest.fixture
-def previous_release_lab(tmp_path):
-    if not PREVIOUS_BIN_DIRECTORY:
-        pytest.skip("BIFROST_PREVIOUS_BIN_DIRECTORY does not name the previous release's programs")
-    hosts = [VICTIM] + [f"198.18.0.{index}/32" for index in range(2, 9)]
-    flows = [make_flood(id=host, destination=host, pps=500) for host in hosts]
-    alerts = [make_alert(id=host, destination=host, tolerated_pps=20) for host in hosts]
-    lab = PreviousReleaseLab(tmp_path / "lab", make_chain(flows=flows, alerts=alerts)).start()
-    yield lab
-    lab.stop()
-    assert lab.list_crash_reports() == []
-
-
-@pytest.mark.parametrize("order", ["enforcer_first", "managers_first"])
-def test_members_upgrade_one_node_at_a_time_during_a_flood(previous_release_lab, order):
-    lab = previous_release_lab
-    victims = [lab.get_manager(VICTIM_ASN, index) for index in range(2)]
-    ingress = [lab.get_manager(INGRESS_ASN, index) for index in range(2)]
-    leases = wait_for_leases(ingress[0], 8, state="active")
-    incidents = victims[0].get("/v1/incidents")["incidents"]
-    revoked_ids = set()
-    start_s = lab.get_time_s()
-
-    def revoke_lease(manager):
-        revoked_ids.add(lease_id := leases.pop()["id"])
-        assert manager.request("DELETE", f"/v1/leases/{lease_id}").status == 200
-
-    def upgrade_node(node):
-        node.command = [
-            str(BIN_DIRECTORY / "bifrost") if Path(word).name == "bifrost" else word
-            for word in node.command
-        ]
-        node.restart()
-        time.sleep(1)
-        assert os.path.samefile(f"/proc/{node.pid}/exe", BIN_DIRECTORY / "bifrost")
-        for manager in (*victims, *ingress):
-            manager.wait_until_ready()
-
-    def list_nodes(asn, managers):
-        nodes = [lab.get_enforcer(asn), *managers]
-        return nodes if order == "enforcer_first" else nodes[::-1]
-
-    revoke_lease(ingress[0])
-    upgrade_node(lab.get_probe(INGRESS_ASN, "b-edge"))
-    for node in list_nodes(INGRESS_ASN, ingress):
-        upgrade_node(node)
-        for manager in ingress:
-            revoke_lease(manager)
-    path = f"/v1/incidents/{leases[0]['incident_id']}"
-    for step, node in enumerate(list_nodes(VICTIM_ASN, victims)):
-        upgrade_node(node)
-        for index, manager in enumerate(victims):
-            rate = 30 + 10 * step + index
-            assert manager.request("PATCH", path, {"tolerated_pps": rate}).status == 200
-            wait_until(lambda: victims[1 - index].get(path)["tolerated_pps"] == rate)
-    upgrade_node(lab.get_probe(VICTIM_ASN, "a-victim"))
-    lab.sleep_until(lab.get_time_s() + 65)  # Past the expiry of a lease that is not renewed.
-
-    for manager in ingress:
-        assert [lease["id"] for lease in list_leases(manager, state="active")] == [leases[0]["id"]]
-        ended = manager.get("/v1/leases?state=ended")["leases"]
-        assert revoked_ids <= {lease["id"] for lease in ended if lease["state"] == "revoked"}
-    for manager in victims:
-        for incident in incidents:
-            assert manager.get(f"/v1/incidents/{incident['id']}")["state"] == "open"
-    changes = [event for event in lab.read_history("rule", link="b-edge") if event["t_s"] > start_s]
-    assert sum(event["action"] in ("remove", "expire") for event in changes) == len(revoked_ids)
-    assert [event for event in changes if event["action"] == "install"] == []

@@ -1,27 +1,50 @@
-"""A rolling upgrade. BIFROST_PREVIOUS_BIN is a directory with the previous release's programs."""
+"""Rolling upgrades from the previous release. scripts/test-upgrade builds it and runs these."""
 
 import os
-import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
-from support.lab import BIN_DIRECTORY, wait_until
+from support.enforcement import INGRESS_ASN, list_leases, wait_for_leases
+from support.lab import BIN_DIRECTORY, Lab, run_program, wait_until
 from support.operator import wait_for_limits
-from support.scenarios import VICTIM, VICTIM_ASN, make_chain, make_flood
+from support.scenarios import VICTIM, VICTIM_ASN, make_alert, make_chain, make_flood
 
 PREVIOUS_BIN = os.environ.get("BIFROST_PREVIOUS_BIN")
 # Longer than a takeover and a renewal.
 STAGE_DURATION_S = 25
 
+pytestmark = pytest.mark.skipif(not PREVIOUS_BIN, reason="needs scripts/test-upgrade")
+
+
+class PreviousReleaseLab(Lab):
+    """That release's own lab writes a configuration that its daemons accept."""
+
+    def _run_command(self, command, *arguments):
+        program = Path(PREVIOUS_BIN).resolve() / "bifrost-lab"
+        return run_program(program, command, *arguments, "--directory", self.directory)
+
+
+@pytest.fixture
+def start_previous_release(tmp_path):
+    labs = []
+
+    def start(scenario):
+        labs.append(PreviousReleaseLab(tmp_path / "lab", scenario))
+        return labs[0].start()
+
+    yield start
+    for lab in labs:
+        lab.stop()
+        assert lab.list_crash_reports() == []
+
 
 def upgrade_node(node):
-    node.command = [
-        str(BIN_DIRECTORY / "bifrost") if word == f"{PREVIOUS_BIN}/bifrost" else word
-        for word in node.command
-    ]
-    assert str(BIN_DIRECTORY / "bifrost") in node.command
+    program = BIN_DIRECTORY / "bifrost"
+    node.command = [str(program) if Path(word).name == "bifrost" else word for word in node.command]
     node.restart()
+    wait_until(lambda: os.path.samefile(f"/proc/{node.pid}/exe", program))
 
 
 def send_change(manager, method, path, body=None):
@@ -30,13 +53,9 @@ def send_change(manager, method, path, body=None):
     return response.body
 
 
-@pytest.mark.skipif(not PREVIOUS_BIN, reason="BIFROST_PREVIOUS_BIN is not set")
 @pytest.mark.parametrize("driver_index", [0, 1])
-def test_victim_upgrades_during_a_flood_without_a_gap(create_lab, driver_index):
-    lab = create_lab(make_chain(3, flows=[make_flood("bc")]))
-    # Its own lab writes a configuration that the previous release accepts.
-    command = [f"{PREVIOUS_BIN}/bifrost-lab", "up", lab.scenario_file, "--directory", lab.directory]
-    subprocess.run([*command, "--owner-pid", str(os.getpid())], check=True, timeout=120)
+def test_victim_upgrades_during_a_flood_without_a_gap(start_previous_release, driver_index):
+    lab = start_previous_release(make_chain(3, flows=[make_flood("bc")]))
     managers = [lab.get_manager(VICTIM_ASN, index) for index in (0, 1)]
     driver = managers[driver_index]
     lab.sleep_until(3)
@@ -72,3 +91,58 @@ def test_victim_upgrades_during_a_flood_without_a_gap(create_lab, driver_index):
         assert [manager.get(other)["state"] for other in closed_paths] == ["closed", "closed"]
     assert send_change(managers[1], "DELETE", path)["confirmed"]
     wait_until(lambda: len(lab.read_history("rule", action="remove")) == 2)
+
+
+@pytest.mark.parametrize("order", ["enforcer_first", "managers_first"])
+def test_members_upgrade_one_node_at_a_time_during_a_flood(start_previous_release, order):
+    hosts = [VICTIM] + [f"198.18.0.{index}/32" for index in range(2, 9)]
+    flows = [make_flood(id=host, destination=host, pps=500) for host in hosts]
+    alerts = [make_alert(id=host, destination=host, tolerated_pps=20) for host in hosts]
+    lab = start_previous_release(make_chain(flows=flows, alerts=alerts))
+    victims = [lab.get_manager(VICTIM_ASN, index) for index in range(2)]
+    ingress = [lab.get_manager(INGRESS_ASN, index) for index in range(2)]
+    leases = wait_for_leases(ingress[0], 8, state="active")
+    incidents = victims[0].get("/v1/incidents")["incidents"]
+    revoked_ids = set()
+    start_s = lab.get_time_s()
+
+    def revoke_lease(manager):
+        revoked_ids.add(lease_id := leases.pop()["id"])
+        assert manager.request("DELETE", f"/v1/leases/{lease_id}").status == 200
+
+    def upgrade_and_wait(node):
+        upgrade_node(node)
+        time.sleep(1)
+        for manager in (*victims, *ingress):
+            manager.wait_until_ready()
+
+    def list_nodes(asn, managers):
+        nodes = [lab.get_enforcer(asn), *managers]
+        return nodes if order == "enforcer_first" else nodes[::-1]
+
+    revoke_lease(ingress[0])
+    upgrade_and_wait(lab.get_probe(INGRESS_ASN, "b-edge"))
+    for node in list_nodes(INGRESS_ASN, ingress):
+        upgrade_and_wait(node)
+        for manager in ingress:
+            revoke_lease(manager)
+    path = f"/v1/incidents/{leases[0]['incident_id']}"
+    for step, node in enumerate(list_nodes(VICTIM_ASN, victims)):
+        upgrade_and_wait(node)
+        for index, manager in enumerate(victims):
+            rate = 30 + 10 * step + index
+            assert manager.request("PATCH", path, {"tolerated_pps": rate}).status == 200
+            wait_until(lambda: victims[1 - index].get(path)["tolerated_pps"] == rate)
+    upgrade_and_wait(lab.get_probe(VICTIM_ASN, "a-victim"))
+    lab.sleep_until(lab.get_time_s() + 65)  # Past the expiry of a lease that is not renewed.
+
+    for manager in ingress:
+        assert [lease["id"] for lease in list_leases(manager, state="active")] == [leases[0]["id"]]
+        ended = manager.get("/v1/leases?state=ended")["leases"]
+        assert revoked_ids <= {lease["id"] for lease in ended if lease["state"] == "revoked"}
+    for manager in victims:
+        for incident in incidents:
+            assert manager.get(f"/v1/incidents/{incident['id']}")["state"] == "open"
+    changes = [event for event in lab.read_history("rule", link="b-edge") if event["t_s"] > start_s]
+    assert sum(event["action"] in ("remove", "expire") for event in changes) == len(revoked_ids)
+    assert [event for event in changes if event["action"] == "install"] == []
