@@ -46,9 +46,8 @@ std::vector<wire::Decision> DecisionKeeper::apply_request(const std::string& man
 
   const wire::DecisionHistory history = request.history();
   reported_managers_.insert(manager_name);
-  has_all_histories_ |=
-      history == wire::DECISION_HISTORY_COMPLETE ||
-      (request.replica_count() > 0 && reported_managers_.size() >= request.replica_count());
+  has_all_histories_ |= history == wire::DECISION_HISTORY_COMPLETE ||
+                        reported_managers_.size() >= request.replica_count();
   if (has_all_histories_) requesters_with_missing_revocation_.clear();
   const bool has_quorum =
       has_all_histories_ ||

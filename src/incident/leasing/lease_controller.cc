@@ -21,9 +21,6 @@ constexpr Duration kOrderTimeout = 2s;
 constexpr Duration kMaxNonceAge = kNonceLifetime - kOrderTimeout;
 // Another replica of the member may learn of an order's result this much later.
 constexpr Duration kMaxReportLag = 1s;
-// A replica of release 0.3.0 reports no rule features and omits the leases that use them. Its
-// reports count only once the member's upgraded replicas have sent none for this long.
-constexpr Duration kRuleSupportHoldTime = 10s;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kDeclinedRetryDelay = 10s;
@@ -232,7 +229,7 @@ void LeaseController::record_status(const LeaseKey& key, const wire::LeaseStatus
   const TimePoint renewal_time =
       lease.expiry_time - (kDefaultLeaseLifetime - kLeaseRenewalInterval);
   if (is_shared_with_host(key)) {
-    // Renews only if that driver does not, as with release 0.4.0 or a smaller aggregate's lease.
+    // Renews only if that driver does not, as with a smaller aggregate's lease.
     lease.next_order_time = std::max(lease.expiry_time - kDefaultLeaseLifetime / 2,
                                      lease.last_order_time + kMaxRetryDelay);
     lease.requested = lease.status->limit();
@@ -251,11 +248,6 @@ void LeaseController::record_report(Asn asn, const wire::EnforcementReport& repo
   member.store_nonce(report.nonce(), loop_.now());
   member.nonce_time = query_time;
   member.has_refused_query = false;
-  if (!report.rule_support().empty()) {
-    member.rule_support_time = query_time;
-  } else if (member.rule_support_time > query_time - kRuleSupportHoldTime) {
-    return;
-  }
   lease_set_.set_report(asn, bound_enforcement_report(report));
   LeaseSet::ExpiredLeases& expired = lease_set_.get_expired_leases();
   std::erase_if(expired, [&](const auto& element) { return element.first.asn == asn; });

@@ -71,7 +71,6 @@ class LeaseController {
     std::optional<TimePoint> nonce_time;  // No later than the nonce's issue.
     TimePoint nonce_arrival_time;
     std::optional<TimePoint> last_answer_time;
-    std::optional<TimePoint> rule_support_time;  // Of the latest report that had it.
     TimePoint next_order_time = TimePoint::min();
     int timeout_count = 0;  // Of consecutive orders.
     bool has_order_in_flight = false;

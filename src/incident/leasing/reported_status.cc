@@ -84,7 +84,6 @@ wire::EnforcementReport bound_enforcement_report(const wire::EnforcementReport& 
   wire::EnforcementReport result;
   result.set_allows_fallback(report.allows_fallback());
   result.set_shares_samples(report.shares_samples());
-  result.set_replaces_leases(report.replaces_leases());
   result.set_free_rule_count(report.free_rule_count());
   size_t byte_count = 0;
   for (const wire::RuleSupport& support : report.rule_support()) {

@@ -289,8 +289,7 @@ bool AggregateScope::keep_shared_rule(const LimitKey& key, DesiredLimit& desired
       std::max(other_flood_time, find_other_flood_time(key, desired, now).value_or(now));
   const size_t missing_count = count_missing_host_rules(key, now);
   // The last host rule takes the capacity of the prefix rule.
-  const size_t free_count =
-      leases_.get_free_rule_count(key.link.asn) + (leases_.replaces_leases(key.link.asn) ? 1 : 0);
+  const size_t free_count = leases_.get_free_rule_count(key.link.asn) + 1;
   const bool has_capacity =
       narrowed_rules_.contains(key) ||
       (leases_.find_enforced_lease(key) != nullptr && missing_count <= free_count);

@@ -118,6 +118,17 @@ bool has_refuted_flood_time(const PlanInput& input, const TrackedLease& lease,
          lease.drop_time < input.now - kMaxShortCountGap;
 }
 
+// The same for a rule that also matches clients: the counts have shown its flood, and that peak has
+// left their window without a later one.
+bool has_outlasted_discovered_flood(const PlanInput& input, const TrackedLease& lease,
+                                    const std::optional<LinkCount>& count, double threshold_pps) {
+  return count && lease.flood_time == lease.discovery_time &&
+         lease.max_offered_pps > threshold_pps &&
+         std::max(count->peak_pps, count->offered_pps) <= threshold_pps &&
+         count->counted_duration > kMaxFloodSampleAge &&
+         lease.drop_time < input.now - kMaxShortCountGap;
+}
+
 // Classes pass clients first, so most sampled handshakes complete. A crowd also multiplies the
 // count, but the SYNs that it gets through the plain rate do not fail.
 bool hides_new_flood(const Assessment& assessment, const LinkCount& count, double threshold_pps) {
@@ -129,8 +140,8 @@ bool hides_new_flood(const Assessment& assessment, const LinkCount& count, doubl
          count.offered_pps > kMaxRetransmissionFactor * threshold_pps;
 }
 
-// Release 0.3.0 ordered one rule for all vectors. Its count includes the clients and what the
-// vectors' own rules drop, so it would never end.
+// A member that upgrades from release 0.3.0 inherits one rule for all vectors. Its count includes
+// the clients and what the vectors' own rules drop, so it would never end.
 bool is_replaced_by_vector_rules(const PlanInput& input, const LimitKey& key) {
   if (!is_catch_all_rule(key.rule)) return false;
   bool has_vector_rule = false;
@@ -161,7 +172,7 @@ std::optional<DesiredLimit> keep_limit(const PlanInput& input, const Verdicts& v
   double threshold_pps = lease.get_total_pps();
   if (assessment) {
     desired = build_limit(input, key, *assessment);
-    // A member of release 0.3.0 counts a plain rule's match, but not the signature within it.
+    // The link may have a count of a plain rule's match, but not of the signature within it.
     if (assessment->count) {
       count = bound_flood_count(input, key.link, lease, *assessment->group, *assessment->count);
       threshold_pps =
@@ -191,8 +202,10 @@ std::optional<DesiredLimit> keep_limit(const PlanInput& input, const Verdicts& v
       lacks_flood && assessment && count && hides_new_flood(*assessment, *count, threshold_pps);
   if (desired.hides_flood) {
     desired.flood_time = count->time;
-  } else if (lacks_flood || (desired.flood_time < input.now - kLimitHoldTime &&
-                             has_refuted_flood_time(input, lease, desired.count))) {
+  } else if (lacks_flood ||
+             (desired.flood_time < input.now - kLimitHoldTime &&
+              (has_refuted_flood_time(input, lease, desired.count) ||
+               has_outlasted_discovered_flood(input, lease, count, threshold_pps)))) {
     if (!is_ordered(input, mode, desired, lease)) return std::nullopt;
     return desired;
   }

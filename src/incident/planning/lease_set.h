@@ -32,6 +32,7 @@ struct TrackedLease {
   TimePoint state_time;    // When is_in_force() last changed, or the rate fell.
 
   // The times of observations. A lease that another process ordered starts with its discovery.
+  TimePoint discovery_time = state_time;
   TimePoint flood_time = state_time;
   TimePoint count_time = state_time;
   TimePoint drop_time = state_time;  // When the rule's drop counter last changed.
@@ -88,7 +89,6 @@ class LeaseSet {
   bool enforces_all_limits(Asn asn) const;
   bool allows_fallback(Asn asn) const { return get_report(asn).allows_fallback(); }
   bool shares_samples(Asn asn) const { return get_report(asn).shares_samples(); }
-  bool replaces_leases(Asn asn) const { return get_report(asn).replaces_leases(); }
   size_t get_free_rule_count(Asn asn) const { return get_report(asn).free_rule_count(); }
   const wire::RuleSupport& get_rule_support(const DirectedLink& link) const;
   // A packet must pass every rule that it matches. A FlowSpec router applies only the first.

@@ -27,7 +27,7 @@ bool may_limit_other_flood(const PlanInput& input, const LimitKey& key, const De
                            const TrafficFilter& signature, TimePoint order_time) {
   const std::optional<LinkCount> part = input.counts.find_count(key.link, signature, input.now);
   if (!plain.count || plain.count->time <= order_time) return true;
-  if (!part) return false;  // A member of release 0.3.0 does not count it.
+  if (!part) return false;
   if (part->counted_duration < kMinComparableDuration) return true;
   return plain.flood_time > order_time &&
          std::max(plain.count->offered_pps - part->offered_pps,
@@ -109,9 +109,7 @@ void replace_outdated_limit(const PlanInput& input, const Verdicts& verdicts, De
         new_count->counted_duration >= (has_rest ? kEvidenceWindow : kMinComparableDuration);
   }
   const auto assessment = verdicts.assessments.find(new_key);
-  // A member of release 0.4.0 would refuse the order.
-  const bool needs_no_evidence = !has_probe && input.leases.replaces_leases(key.link.asn);
-  if (!is_obsolete && (assessment != verdicts.assessments.end() || needs_no_evidence)) {
+  if (!is_obsolete && (assessment != verdicts.assessments.end() || !has_probe)) {
     DesiredLimit desired = outdated->second;
     *desired.limit.mutable_filter() = to_wire(new_key.rule);
     if (assessment != verdicts.assessments.end()) desired.evidence = assessment->second.evidence;
@@ -154,15 +152,12 @@ bool is_replaced(const PlanInput& input, const Verdicts& verdicts, const LimitKe
     if (other.rule.destination == key.rule.destination || input.narrowed_rules.contains(wider))
       return false;
     const bool is_own = other.rule.destination == destination;
-    const bool lacks_capacity = is_own && lease.is_refused_for(wire::REFUSAL_CAPACITY) &&
-                                !input.leases.replaces_leases(key.link.asn);
-    if ((!lease.is_in_force() && !lacks_capacity) ||
+    if (!lease.is_in_force() ||
         !(contains(other.rule, key.rule) ||
-          (is_own && matches_limited_flood(verdicts, other.rule, key,
-                                           lacks_capacity ? 1 : kMinMatchedSampleRatio)))) {
+          (is_own && matches_limited_flood(verdicts, other.rule, key, kMinMatchedSampleRatio)))) {
       return false;
     }
-    return lacks_capacity || is_capacity_needed ||
+    return is_capacity_needed ||
            passes_equivalent_rate(input, verdicts, wider, lease.requested.rate_pps(), key);
   });
 }

@@ -20,9 +20,7 @@ void replace_outdated_limit(const PlanInput& input, const Verdicts& verdicts, De
 bool blocks_signature(const PlanInput& input, const Verdicts& verdicts, const LimitKey& key,
                       const DesiredLimit& desired);
 
-// A host's rule stays until a rule of its aggregate that limits its flood as well is in force. A
-// member of release 0.4.0 cannot exchange the two, so there it also ends if that rule needs its
-// capacity.
+// A host's rule stays until a rule of its aggregate that limits its flood as well is in force.
 bool is_replaced(const PlanInput& input, const Verdicts& verdicts, const LimitKey& key);
 
 // The rules that `key` includes come first. None of them drops more than `desired` would.

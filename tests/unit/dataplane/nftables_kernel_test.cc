@@ -729,29 +729,6 @@ TEST_P(NftablesKernelTest, CounterOfASavedRulesetIsMarkedOnce) {
   EXPECT_FALSE(list_rules().at(0).is_counter_restored);
 }
 
-TEST_P(NftablesKernelTest, KnownIssueRelease030CannotDeleteARule) {
-  // That release knows only these three objects of a rule, and is unavailable while this fails.
-  const auto delete_rule = [this] {
-    const std::string listing = run_script_("list table inet bifrost").value();
-    const auto find_name = [&](const char* prefix) {
-      const size_t start = listing.find(prefix);
-      return listing.substr(start, listing.find('"', start) - start);
-    };
-    const auto result =
-        run_script_(fmt::format("flush chain inet bifrost inbound\ndelete chain inet bifrost {0}\n"
-                                "delete counter inet bifrost {0}\ndelete set inet bifrost {1}\n",
-                                find_name("rule_"), find_name("gate_")));
-    return result ? "" : result.error().message;
-  };
-  Rule rule = make_strict_rule();
-  rule.match.link = {"edge"};
-  rule.match.direction = wire::DIRECTION_IN;
-  install_legacy_rule(rule);
-  ASSERT_EQ(delete_rule(), "");
-  set_rule(rule);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delete_rule(), ""), "resource busy");
-}
-
 TEST_P(NftablesKernelTest, RuleThatExpiresWithoutItsEnforcerKeepsItsCounter) {
   Rule rule = make_strict_rule();
   rule.expiry = loop_.now() + 500ms;

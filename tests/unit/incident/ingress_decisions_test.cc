@@ -133,26 +133,5 @@ TEST_F(IngressDecisionTest, UpgradedReplicaGetsTheRequests) {
             old_replica);
 }
 
-TEST_F(IngressDecisionTest, ReportsOfAnEarlierReleaseDoNotWidenASignature) {
-  add_clients(kFromC, 100);
-  start_alliance();
-  run_for(70s);
-  add_flow(kFromC, 3000).spec.headers.tcp_window = 512;
-  open_incident();
-  run_for(5s);
-  const TrafficFilter filter = get_rule("c-edge").match.filter;
-  ASSERT_FALSE(filter.pattern.is_empty());
-  edit_answers('c', [answer_count = std::make_shared<int>()](wire::QueryAnswer& answer, size_t) {
-    if (++*answer_count % 2 == 0) return;
-    answer.mutable_enforcement()->clear_rule_support();
-    answer.mutable_enforcement()->clear_leases();
-  });
-  for (int step = 0; step < 300; ++step) {
-    run_for(100ms);
-    ASSERT_EQ(get_rules().size(), 1);
-    ASSERT_EQ(get_rule("c-edge").match.filter, filter);
-  }
-}
-
 }  // namespace
 }  // namespace bifrost

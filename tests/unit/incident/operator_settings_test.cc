@@ -113,18 +113,6 @@ TEST_F(OperatorSettingsTest, DropsKeepTheRuleWhileItsReplacementIsRefused) {
   expect_limits_throughout({"c-edge"}, 120s);
 }
 
-// Release 0.4.0 would refuse the order, whereas the fixture's member would install its rule.
-TEST_F(OperatorSettingsTest, MemberOfRelease040GetsNoReplacementWithoutEvidence) {
-  edit_answers('c', [](wire::QueryAnswer& answer, size_t /*sample_count*/) {
-    if (answer.has_enforcement()) answer.mutable_enforcement()->clear_replaces_leases();
-  });
-  kill_probe("c-edge@c");
-  run_for(20s);
-  set_exempt_sources();
-  expect_limits_throughout({"c-edge"}, 20s);
-  EXPECT_THAT(get_rule("c-edge").match.filter.pattern.excluded_sources, testing::IsEmpty());
-}
-
 TEST_F(OperatorSettingsTest, PinOutlastsNewExemptionAfterItsFlood) {
   override_link("c-edge", LinkOverride::MODE_PINNED);
   flood_.pps = 0;

@@ -167,6 +167,23 @@ TEST_F(IncidentTest, RestartedReplicasRediscoverLeases) {
   EXPECT_NEAR(get_view().findings.ingress(0).share(), 3000.0 / 3300, 0.03);
 }
 
+TEST_F(IncidentTest, DiscoveredLeaseThatMatchesClientsEndsWithItsFloodsHoldTime) {
+  traffic_.are_answers_visible = true;
+  add_clients(kFromC, 100);
+  start_alliance();
+  Flow& flood = add_flow(kFromC, 2000);
+  open_incident();
+  run_for(10s);
+  flood.pps = 0;
+  run_for(10s);
+  kill_managers('a');
+  run_for(20s);
+  start_managers('a');
+  expect_limits_throughout({"c-edge"}, 25s);
+  run_for(20s);
+  EXPECT_EQ(get_limited_links(), Names{});
+}
+
 TEST_F(IncidentTest, ReplicaWithOldDiskActsOnNewAlertsOnly) {
   start_alliance();
   add_flow(kFromC, 2000);

@@ -28,8 +28,8 @@ class RuleLayerTest : public IncidentTest, public testing::WithParamInterface<bo
     }
   }
 
-  // Release 0.3.0 ignores the fields that later ones added to a query, and sets none in an answer.
-  void emulate_release_0_3_0(char member) {
+  // The member has no rule features, and reports no ceiling and only the count of the whole filter.
+  void omit_optional_answer_fields(char member) {
     const auto edit_answer = [](wire::QueryAnswer& answer, size_t /*sample_count*/) {
       answer.mutable_enforcement()->clear_rule_support();
       for (wire::LinkResult& link : *answer.mutable_links()) {
@@ -176,8 +176,8 @@ TEST_P(RuleLayerTest, BackEndThatCannotExemptSourcesGetsNoRule) {
   EXPECT_EQ(get_view().findings.limits().at(0).status().refusal(), wire::REFUSAL_UNSUPPORTED);
 }
 
-TEST_P(RuleLayerTest, IngressOfRelease030GetsPlainRuleForAsLongAsFloodLasts) {
-  emulate_release_0_3_0('c');
+TEST_P(RuleLayerTest, MinimalIngressGetsPlainRuleForAsLongAsFloodLasts) {
+  omit_optional_answer_fields('c');
   start_flood();
   expect_limits_throughout({"c-edge"}, 80s);
   const Rule rule = get_rule("c-edge");
@@ -190,8 +190,8 @@ TEST_P(RuleLayerTest, IngressOfRelease030GetsPlainRuleForAsLongAsFloodLasts) {
   EXPECT_EQ(get_limited_links(), Names{});
 }
 
-TEST_P(RuleLayerTest, IngressOfRelease030KeepsPortRuleWithoutItsCount) {
-  emulate_release_0_3_0('c');
+TEST_P(RuleLayerTest, MinimalIngressKeepsPortRuleWithoutItsCount) {
+  omit_optional_answer_fields('c');
   flood_.spec.headers = {};
   flood_.spec.destination_port = 22;
   start_flood();
