@@ -7,7 +7,10 @@ Found by the simulator: `release` in `default` 80305005, 220901824, `focused` 20
 **Fix.** That assumption ends once the probe has counted no match of the rule for its retention window, and the rule has dropped
 nothing for 20 s.
 
-**Not fixed.** A rule that also matches legitimate packets still stays for 65 s after its discovery. So does one on a link without
+For a rule that also matches legitimate packets, it ends once the counts have shown the flood's peak and that has left their window. A history
+on real daemons found this case: a takeover's report preceded the lease, and the rule ended 85 s after its flood.
+
+**Not fixed.** A rule stays for 65 s after its discovery if it drops clients, if its flood ended over 60 s earlier, or if its link is without
 any traffic to the destination: its member omits that link, as it does after the probe's restart during a pause.
 
-**Test.** `IncidentTest.DiscoveryOfALeaseDoesNotRestartItsHoldTime`.
+**Test.** `IncidentTest.DiscoveryOfALeaseDoesNotRestartItsHoldTime`, `DiscoveredLeaseThatMatchesClientsEndsWithItsFloodsHoldTime`.

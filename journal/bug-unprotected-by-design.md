@@ -2,7 +2,7 @@
 
 A model reread "Not protected" in [security.md](../docs/security.md). The one hole that an ordinary configuration opened
 and that the protocol could close was the [webhook's token](bug-webhook-token-unencrypted.md).
-[Lying members](bug-lease-limits-without-a-fix.md) have their own entry. No fix was attempted for the rest.
+[Lying members](bug-lease-limits-without-a-fix.md) have their own entry. This is the state at 3ceab89; [several were fixed since](trust-between-members.md#the-security-issues-of-3ceab89).
 
 | Limit | Why it remains | Expected failure |
 |---|---|---|

@@ -64,7 +64,19 @@ and B is down. Every disk that runs and every message is the same in both, so E 
 lease, or one reboot of a router during one manager's outage would stop all limits. So they grant it in the first. Majority
 confirmation does not help, because two of three disks are old. The revocation returns with B
 (`SnapshotTest.RevocationThatTheRequesterLacksReturnsWithTheThirdNode`), and until then neither node confirms a change.
-Both nodes know that they have not caught up, so they could hold new leases for approval instead. This is a trade-off, not a proof.
+
+That proves only that E and A cannot give both answers. Holding new leases until they have caught up would be safe, at the cost of that outage.
+The lease's own state cannot help: whatever E or A signed or stored is restored with them, and a requester that lies discards what it was sent.
+
+| Bound | Why |
+|---|---|
+| It takes three faults at once | Two restores below the file system, since a copied file has another inode, and the third node's outage |
+| It ends when B connects | B's decisions precede its first command |
+| It spares an honest requester's incident | Its orders name the revocation once a status round has reported it |
+| Another incident of that requester gains at most `revocation_hold_s` | After that it needs no approval anyway |
+| The lease passes every other check | It needs new evidence, is audited, and can be revoked again |
+
+The member's probes could be a further witness, independent of the requester, because a new lease needs its link's probe. That is not built.
 
 ## Restores and saved rulesets
 

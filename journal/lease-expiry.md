@@ -50,6 +50,19 @@ loose one takes over. The rule therefore expires 2 s after the lease that sets i
 last lease if that is earlier, and the lifetime clamp reserves those 2 s. A property test checks the
 bound for each rate, not only for each rule.
 
+## Renewals across an enforcer's restart
+
+A victim that receives nothing renews with an old nonce and its age. A restart replaces the enforcer's key, so in the lab its rule expired 60 s after
+the last renewal before the restart.
+
+| Option | Verdict |
+|---|---|
+| The enforcer stores its key | A restart would no longer invalidate earlier orders, although it loses the tombstones. A reboot also resets the clock |
+| **The managers keep the replaced keys and their clock offsets** | Chosen. They convert the order's instant to the new clock, rounded down |
+
+The converted instant must follow the restart, be under 10 s old and belong to a live lease, so no order is valid that was not before. A suspension of the
+manager's host discards the keys. A manager that starts after the enforcer's restart lacks them.
+
 ## Result
 
 One lab runs 3 requesters against 9 ingress members, which gives all 27 combinations of running,

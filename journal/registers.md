@@ -40,16 +40,24 @@ The plan was one register per requester, link and destination. That cannot expre
 approval of a UDP limit would replace that of a SYN limit for the same host, and an approval of a new incident would lift the
 revocation of an older one. So each decision has a key inside that group, and the group is the unit of conflict.
 
-`DelayedRevocations` is gone. Three classes that the plan would have deleted remain:
-
-| Class | Why |
-|---|---|
-| `DecisionKeeper` | A manager of revision 1 reads and confirms decisions only through it. It also holds the rule for granting leases and other members' closes |
-| `DecisionLog` | It writes the audit record of a decision whose replica failed first |
-| `MergeIndex` | Other members' orders still name merged identifiers |
-
+`DelayedRevocations` is gone, but [`DecisionKeeper` is not](#what-remains-beside-the-registers).
 Because the rule for granting reads the keeper's file, a decision is confirmed only if that file or every manager has it too.
 With three nodes a majority implies that. For the same reason an enforcer can still pass a lease decision to its managers.
+
+## What remains beside the registers
+
+The plan deleted all of these. Each was examined again once the registers ran.
+
+| Part | Who needs it | Can go |
+|---|---|---|
+| `DecisionKeeper` and the enforcer's `decisions` file | A manager of 3ceab89 reads and confirms decisions only through it. It also holds other members' closes, which are no registers, and the rule for granting leases | Its relay, once 3ceab89 is unsupported |
+| `DecisionLog` | The audit log, when the replica that accepted a decision fails before its record is stored. A manager of 3ceab89 also learns that decision from the record | No |
+| `MergeIndex` | Other members' orders name merged identifiers, of any release, and a rule's annotation has none | With a change of the orders |
+| Checkpoints | Findings, lease records and merges are only in the log. Without a checkpoint, a start reads all of it: 8.4 s for ten years | With a table for each of the three |
+| Stored aggregates | A replica of 3ceab89 withdraws the leases of an aggregate that it lacks. Clients and other members hold their identifiers, and a restart cannot derive them, because they depend on which hosts were flooded or refused | Not while an alert's reply can name one |
+| Incident events with register copies | The audit log, and a replica of 3ceab89 | The copies, once 3ceab89 is unsupported |
+| `EventImporter`, and the identifiers and rules per vector of 0.3.0 | Stored data, and the rules in force during a direct upgrade | No |
+| The fields `replaces_leases` and `supports_targets` | Written for 3ceab89, which reads them | Once it is unsupported |
 
 ## Checks
 
@@ -81,9 +89,25 @@ milliseconds of three alternating runs, so the spread is mostly the disk's:
 | Set the rate, other manager dead (100) | 22, 23, 7 | 31, 22, 21 |
 | Set the rate, other manager just paused (3) | 2,241, 2,130, 2,068 | 2,167, 2,046, 2,243 |
 
-A read adds a round trip. A change adds a second transaction at each manager, for the register beside the audit record. The quorum
+A read adds a round trip. In this measurement, a change had a second transaction at each manager, for the register beside the audit record. The quorum
 alone needs one round trip and one disk write with any one node failed (`AnyOneFailedNodeOrDiskDelaysNoConfirmation`), but the reply
 still waits up to 2 s for a paused manager to store the audit record.
 
 No change is refused for lack of a quorum. It gets 503 `unconfirmed` instead of 200 while one of two nodes is down, while two of three
 are, and while one of three is down and another has restarted since (`test_quorum.py`). The last case lasts until the first node returns.
+
+## Slow disks
+
+With 500 ms per sync, an alert was answered after 4.6 to 9.5 s, and a close got 503 after up to 9 s, although the limits took 0.15 s. A commit has
+four syncs, the event and the registers had a transaction each, and the reply waited for both.
+
+| Change | Effect |
+|---|---|
+| The registers join the event log's commit | One transaction per change at its replica, instead of two |
+| The enforcer's registers use a WAL | One sync instead of four. That file needs no backup |
+| An alert is answered after 2.5 s, with the copies that it has | No disk delays its sender further |
+| A write waits up to 10 s for the local disk | Other replies wait for the audit record anyway, and were unconfirmed although the copies existed by then |
+
+A WAL at the manager would save three more syncs. It was not chosen, because a copy of `events.sqlite` alone would again
+[lack the latest changes](bug-backup-omits-wal.md), and a reader beside the manager needs a shared memory file, which a full disk cannot create.
+`synchronous = NORMAL` saves one only with a persistent journal, and leaves a torn journal to a checksum of every 200th byte.

@@ -34,6 +34,27 @@ confirmation reveals that close, and an alert without `If-Match` is then written
 - Aggregates are still stored, as identifiers without an alert. Clients receive their identifiers, which must resolve after a restart, and a
   replica of 3ceab89 withdraws the leases of an aggregate that it lacks. Computing them needs a release that no longer runs beside 3ceab89.
 
+## A closed identifier that an alert was given
+
+A replica that lacks a close answers an alert with the closed identifier, and the alert later opens a successor. Its sender knows only
+the closed identifier. Closing that again changed nothing and returned 200, while the successor kept limiting.
+
+| Option | Verdict |
+|---|---|
+| The second close closes the target | A retry without `If-Match` would end an unrelated later incident of that target |
+| 409 with the successor's identifier | Scripts do not act on it, and a replica that lacks the alert cannot give it |
+| **The second close ends the alerts that were answered with that identifier** | Chosen. It is one register of the identifier, so it also ends an alert that arrives later |
+
+An alert's register names the record that it joined. If the confirmation reveals the close and the reply names the successor, the
+register is rewritten, so that a retry of the close spares that alert.
+
+## A steady flood that passed for a pulsed one
+
+A close 14 s after a steady flood silenced the next flood, as it should only for one that has paused before. It showed with clients at the
+detector's threshold, and I first suspected the detector, which played no part. Clients give the history rounds their samples. A member
+omits a link that had no traffic up to those samples, and the driver read that as a current rate of 0, for 0.1 s in the middle of the flood. An
+omission now ends only a count that is older than the samples.
+
 ## A first pause equals an end
 
 Take a flood that stops at time 0, a close at 25 s, and the same packets again at 45 s. In one world the sender paused, and the operator

@@ -23,3 +23,15 @@ An answer of 4,096 links that match 256 samples takes over 16 MiB once decoded. 
 incidents exceeded 256 MiB. One member's answers now share 64 MiB. Charging all bytes would refuse an honest transit member at
 1,000 incidents, so an answer's first 64 KiB and 128 bytes per sample are free. That part grows with the origin's own rounds, like its samples.
 A refused answer lists its member as unreached. Answers that await decoding, for up to one round, are not charged.
+
+## The security issues of 3ceab89
+
+| Issue | Test of the fix | What cannot be fixed |
+|---|---|---|
+| A relay shifts a query's time | `ReferenceShiftTest`, `ShiftedReferenceHidesNoMatch` | [The first round](reference-shifts.md#what-has-no-fix) |
+| Forged partial checksums; late ACKs | `ForgedPartialChecksumsCauseNoGapIfOffloadsAreOff` | [Both, without that setting](unreadable-input.md#what-only-the-operator-knows) |
+| A member limits a shared prefix | `LimitOnAPrefixThatAnotherMemberAlsoListsNeedsApproval`, `UnconditionalApprovalLiftsNoRevocationOnASharedPrefix` | Lies about labels and matches, as above |
+| A node's certificate cannot be revoked | `CertificateRevocationTest` | [A node without an honest peer](certificate-revocation.md#what-has-no-fix) |
+| Tunnels accept any sender | `TunnelIgnoresUnlistedSenders` | A forged source address: ERSPAN, GRE, VXLAN and sFlow carry no secret, so it gives the router's own bytes |
+| Many hosts delay a peer that is listed by name | `ManySourcesDoNotExcludeAPeerWithAHostName` | A peer at another address, which is anonymous until the handshake that the limit bounds |
+| Large answers exceed the memory limit | `LargeAnswersToManyIncidentsShareOneBudgetPerMember` | |
