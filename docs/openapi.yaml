@@ -603,7 +603,7 @@ components:
         new: {type: boolean, description: "After a change, whether it opened the incident."}
         copy_count:
           type: integer
-          description: After a change, the replicas that hold it.
+          description: After a change, the replicas that hold it. 0 if an alert timed out at the disk.
         confirmed:
           type: boolean
           description: >-
