@@ -20,7 +20,7 @@ struct EntryCandidate {
   std::vector<Sample> incomplete_samples;
   double weight = 0;
   size_t reentry_count = 0;
-  size_t unique_count = 0;  // Of the samples that have no copies.
+  size_t certain_count = 0;  // Of the samples that are no copies in transit.
 };
 
 void add_attribution(const Round& round, const Attribution& attribution, bool is_reentry,
@@ -31,6 +31,7 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
   candidate.entry.upstream_asn = attribution.upstream_asn;
   for (GroupEvidence& group : candidate.entry.groups) group.samples.widen_errors(samples);
   const HandshakeScale scale(samples, attribution.samples);
+  candidate.certain_count += attribution.own_copy_count;
   pps_per_packet *= attribution.weight_factor;
   const double pps_per_handshake = pps_per_packet * estimate_unlooped_syn_fraction(round);
   for (const uint32_t index : attribution.samples) {
@@ -40,7 +41,7 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
     if (round.has_looped[index] ||
         (!round.has_several_paths[index] &&
          !std::ranges::binary_search(attribution.repeated_samples, index))) {
-      ++candidate.unique_count;
+      ++candidate.certain_count;
     }
     const std::optional<size_t> group_index = group_indexes[index];
     if (!group_index) continue;
@@ -239,7 +240,7 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
     if (!confirmation) continue;
     candidate.entry.max_own_pps = bound_own_pps(rounds, key.link);
     if (key.link.direction == wire::DIRECTION_OUT && key.kind == EntryKind::kIngress &&
-        candidate.unique_count < test.min_match_count && may_forward_copies(rounds, key.link)) {
+        candidate.certain_count < test.min_match_count && may_forward_copies(rounds, key.link)) {
       continue;
     }
     ConfirmedEntry& entry = found.entries.emplace_back(std::move(candidate.entry));

@@ -335,6 +335,29 @@ size_t EvidenceWindow::count_rounds_with_own_copies(const DirectedLink& link) co
   return accepted_count;
 }
 
+// Returns the inputs that have matched so many buckets of the outbound link of `key` that they
+// cannot all have lain just outside the searched buckets of an inbound probe.
+std::set<uint64_t> EvidenceWindow::list_frequent_inputs(const EntryKey& key) const {
+  std::map<uint64_t, std::set<uint64_t>> bucket_ids;
+  for (const Round& round : rounds_) {
+    const auto samples = round.outbound_samples.find(key);
+    if (samples == round.outbound_samples.end()) continue;
+    boost::unordered_flat_set<uint64_t> hashes;
+    for (const uint32_t sample : samples->second) {
+      if (round.result->is_repeated(sample))
+        hashes.insert(round.result->get_input_hashes()[sample]);
+    }
+    for (const MatchedTrial& trial : round.result->find_link(key.link)->matched_trials) {
+      if (hashes.contains(trial.input_hash)) bucket_ids[trial.input_hash].insert(trial.bucket_id);
+    }
+  }
+  std::set<uint64_t> hashes;
+  for (const auto& [hash, ids] : bucket_ids) {
+    if (ids.size() >= kMinGroupSampleCount) hashes.insert(hash);
+  }
+  return hashes;
+}
+
 // A copy of a repeated packet may lie inside an outbound probe's searched buckets and just outside
 // the inbound probe's. Its input then arrives at the member for other samples, or other copies on
 // its link do.
@@ -354,18 +377,27 @@ void EvidenceWindow::remove_transit_copies() {
     return hashes->second;
   };
   std::map<DirectedLink, size_t> accepted_counts;
+  std::map<EntryKey, std::set<uint64_t>> frequent_inputs;
   for (size_t newer_count = 0; Round & round : std::views::reverse(rounds_)) {
     for (const auto& [key, samples] : round.outbound_samples) {
       const auto [accepted_count, is_new] = accepted_counts.try_emplace(key.link);
       if (is_new) accepted_count->second = count_rounds_with_own_copies(key.link);
       const bool accepts_copies = newer_count < accepted_count->second;
       Attribution& attribution = round.attributions.at(key);
+      if (!frequent_inputs.contains(key)) frequent_inputs[key] = list_frequent_inputs(key);
+      const std::set<uint64_t>& frequent_hashes = frequent_inputs.at(key);
       attribution.samples = samples;
+      attribution.own_copy_count = 0;
       std::erase_if(attribution.samples, [&, asn = key.link.asn](uint32_t sample) {
         if (round.has_looped[sample]) return false;  // Its passes are no copies.
+        const uint64_t hash = round.result->get_input_hashes()[sample];
+        if (frequent_hashes.contains(hash) && !get_arrived_hashes(asn).contains(hash)) {
+          ++attribution.own_copy_count;
+          return false;
+        }
         return (round.has_several_paths[sample] && !accepts_copies) ||
                (std::ranges::binary_search(attribution.repeated_samples, sample) &&
-                get_arrived_hashes(asn).contains(round.result->get_input_hashes()[sample]));
+                get_arrived_hashes(asn).contains(hash));
       });
     }
     ++newer_count;

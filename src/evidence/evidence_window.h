@@ -56,6 +56,7 @@ class EvidenceWindow {
   bool awaits_backlog_lookup(const Round& round) const;
   void remove_old_rounds();
   size_t count_rounds_with_own_copies(const DirectedLink& link) const;
+  std::set<uint64_t> list_frequent_inputs(const EntryKey& key) const;
   void remove_transit_copies();
   void remove_transit_burst(const EntryKey& key);
   void remove_possible_arrivals(const EntryKey& key);

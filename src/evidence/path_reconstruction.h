@@ -31,6 +31,8 @@ struct Attribution {
   Asn upstream_asn;                        // The member behind a boundary or an adjacent link.
   // Above 1 if `samples` also represent those that the link's probe has lost.
   double weight_factor = 1;
+  // Set by the window: the copies among `samples` whose input certainly starts at this member.
+  size_t own_copy_count = 0;
 };
 
 // By IXP port and member: the samples that crossed between the two.

@@ -1,7 +1,7 @@
 // A flood may consist of copies of a few packets. The matches of such a sample are the union of its
 // copies' paths, so they cannot be read as the path of one packet. A round with few samples rarely
 // holds the same input twice, so a link on which some samples repeat makes all of its samples
-// suspect, unless the copies are too few to explain their path.
+// suspect, unless the copies are too few to explain their path or are all of other vectors.
 #pragma once
 
 #include <map>

@@ -219,6 +219,20 @@ TEST_F(IncidentTest, OtherRepeatedPacketInTransitDoesNotHideUnprobedEntryOfCopie
   EXPECT_EQ(get_limited_links(), (Names{"a-b", "c-edge", "d-edge"}));
 }
 
+TEST_F(IncidentTest, ManyCopiesInTransitDoNotHideAnUnprobedEntryOfAnotherPacket) {
+  unprobed_ends_ = {"b-edge@b"};
+  policies_['c'].defaults.mode = wire::POLICY_MODE_DRY_RUN;
+  start_alliance();
+  for (const Path& path : {kFromB, kFromC, kFromD, kFromD2}) {
+    Flow& flow = add_flow(path, path == kFromB ? 300 : 2000);
+    flow.has_identical_packets = true;
+    flow.packet_seed = path == kFromC || path == kFromD2 ? 1 : 2;
+  }
+  open_incident();
+  run_for(10s);
+  EXPECT_EQ(get_named_links(), (Names{"a-b", "c-edge", "d-edge", "d-edge2"}));
+}
+
 TEST_F(IncidentTest, FloodStaysLimitedIfItMovesBehindItsLimitedLink) {
   has_third_edge_at_d_ = true;
   unprobed_ends_ = {"d-edge3@d"};
