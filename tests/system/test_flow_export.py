@@ -29,6 +29,7 @@ FLOOD_DURATION_S = 40
 CLIENT_PPS = 100
 SAMPLING_RATE = 20
 UPSTREAM_ASN = 65010
+REPLICA_PORTS = (6343, 6344)
 IFINDEXES = {"upstream": 11, "peer": 12}
 FLOWSPEC_SETTINGS = """[dataplane]
 type = "flowspec"
@@ -62,6 +63,17 @@ class Network(RouterAlliance):
                 f" --exporter 127.0.0.1 --ifindex {ifindex}"
                 + (f" --peer-asn {UPSTREAM_ASN}" if name == "upstream" else "")
             )
+
+    def run_command(self, command):
+        """Gives b a second manager replica."""
+        if command.startswith("member init -d b"):
+            command += " --manager 192.0.2.2:7409 --enforcer 127.0.0.1:7401"
+        return super().run_command(command)
+
+    def get_manager(self, name, index=0):
+        manager = super().get_manager(name)
+        manager.api_url = f"http://127.0.0.1:{7480 + index}"
+        return manager
 
     def connect_nodes(self, router, host, interface, subnet):
         self.nodes[router].add_veth(interface, self.nodes[host], interface)
@@ -175,20 +187,20 @@ class Network(RouterAlliance):
         with self.nodes[self.edge].enter():
             return wait_for_leases(self.get_manager(self.edge), state=state)[0]
 
-    def list_leases(self):
+    def list_leases(self, index):
         with self.nodes[self.edge].enter():
-            return list_leases(self.get_manager(self.edge))
+            return list_leases(self.get_manager(self.edge, index))
 
-    def restart_manager(self, member):
-        config = self.directory / member / "manager.toml"
+    def kill_manager(self, config_name):
         for daemon in self.daemons:
-            if config in daemon.args:
+            if self.directory / config_name in daemon.args:
                 daemon.kill()
                 daemon.wait()
+
+    def start_manager(self, config_name):
+        config = self.directory / config_name
         command = [BIN_DIRECTORY / "bifrost", "manager", "--config", config]
-        self.daemons.append(self.nodes[member].start(command, config.with_suffix(".log")))
-        with self.nodes[member].enter():
-            self.get_manager(member).wait_until_ready()
+        self.daemons.append(self.nodes[config.parent.name].start(command, f"{config}.log"))
 
     def measure_delivered_pps(self):
         def count_packets():
@@ -223,6 +235,8 @@ def create_alliance(create_network):
     for member, peer in (("a", "b"), ("b", "a")):
         options = f"--kind member --peer-asn {network.asns[peer]} --interface core --unprobed"
         network.run_command(f"member add-link core -d {member} {options}")
+    flows = '\n[flows]\nlisten = "127.0.0.1:6344"\n'
+    network.edit_config("b/manager-1.toml", lambda text: text.replace(":7480", ":7481") + flows)
     return network
 
 
@@ -274,7 +288,7 @@ def test_member_without_probes_gets_a_suspect_and_orders_its_rule(
 
 def test_confirmed_link_is_limited_after_approval_and_through_faults(create_network):
     network = create_alliance(create_network)
-    network.start_alliance("sflow", learning_s=7)
+    network.start_alliance("sflow", learning_s=7, ports=REPLICA_PORTS)
     network.start_flood()
     time.sleep(1)
     network.run_cli("a", f"alert {VICTIM_ADDRESS} --vector udp")
@@ -292,14 +306,18 @@ def test_confirmed_link_is_limited_after_approval_and_through_faults(create_netw
 
     network.nodes["b"].run(
         "nft add table ip loss ; add chain ip loss input { type filter hook input priority 0 ; } ;"
-        " add rule ip loss input udp dport 6343 numgen inc mod 5 0 drop"
+        " add rule ip loss input udp dport 6344 numgen inc mod 5 0 drop"
     )
     network.exporters["upstream"].send_signal(signal.SIGKILL)
-    network.restart_manager("b")
-    network.start_exporter("upstream", "sflow")
-    expiry_s = network.wait_for_lease("active")["expires_in_s"]
-    wait_until(lambda: network.list_leases()[0]["expires_in_s"] > expiry_s, 25, "a renewal")
-    assert [each["link"] for each in network.list_leases()] == ["upstream"]
-    assert network.measure_delivered_pps() < 0.15 * FLOOD_PPS
+    network.kill_manager("b/manager.toml")
+    network.start_exporter("upstream", "sflow", REPLICA_PORTS)
+    expiry_s = network.list_leases(1)[0]["expires_in_s"]
+    wait_until(lambda: network.list_leases(1)[0]["expires_in_s"] > expiry_s, 25, "a renewal")
     with network.nodes["b"].enter():
-        assert "are lost" in str(network.get_manager("b").get("/v1/status")["warnings"])
+        assert "are lost" in str(network.get_manager("b", 1).get("/v1/status")["warnings"])
+
+    network.start_manager("b/manager.toml")
+    network.kill_manager("b/manager-1.toml")
+    network.wait_for_incident(lambda each: has_steady_entry(each["ingress"]))
+    assert network.wait_for_lease("active")["link"] == "upstream"
+    assert network.measure_delivered_pps() < 0.15 * FLOOD_PPS

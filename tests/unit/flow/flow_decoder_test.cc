@@ -59,7 +59,7 @@ TEST_F(FlowDecoderTest, ReadsPacketSectionsOfFixedAndVariableLength) {
     for (const bool is_fixed : {false, true}) {
       std::string section = build_frame(packet_, link_type);
       if (is_fixed) section.resize(300);
-      if (!is_fixed) section = encode_integer(section.size(), 1) + section;
+      if (!is_fixed) section.insert(0, encode_integer(section.size(), 1));
       // A vendor's element precedes the interface and the sampling interval.
       const std::string fields = encode_integers(
           {300, 4, 0x8000 + 10, 2, 0, 2636, 10, 4, 34, 4, element, is_fixed ? 300U : 65535U}, 2);
