@@ -570,6 +570,17 @@ components:
         capacity_fraction:
           type: [number, "null"]
           description: The victim's traffic divided by its capacity, if that is known.
+        redirect:
+          type: [object, "null"]
+          description: The lease that diverts the destination to a scrubber, with a lease's fields.
+          required: [id, link, state, ineffective, offered_pps, offered_bps, capacity_pps, capacity_bps]
+          additionalProperties: true
+          properties:
+            ineffective: {type: boolean, description: The flood has reached the victim despite it.}
+            offered_pps: {type: number, description: Before the limits.}
+            offered_bps: {type: number, description: With the Ethernet framing.}
+            capacity_pps: {type: [number, "null"], description: This incident's part.}
+            capacity_bps: {type: [number, "null"]}
         overload:
           type: [object, "null"]
           description: From a capacity_fraction of 0.95.
@@ -652,7 +663,7 @@ components:
             description: '"unspecified" in incidents that were closed before release 0.4.0.'
           explanation: {type: string, description: The reason in words.}
           limit_state:
-            enum: [no_flood, limited, passed, lifted, unlimited, null]
+            enum: [no_flood, scrubbed, limited, passed, lifted, ineffective, unlimited, null]
             description: Null in a closed incident.
           judged_pps: {type: [number, "null"], description: The rate on which the verdict rests.}
           ceiling_pps: {type: [number, "null"]}
@@ -680,7 +691,7 @@ components:
           upper_layer_length: {$ref: "#/components/schemas/Uint16"}
           pattern: {$ref: "#/components/schemas/Pattern"}
           match: {type: string}
-          placement: {enum: [ingress, reentry, fallback]}
+          placement: {enum: [ingress, reentry, fallback, redirect]}
           rate_pps: {type: number}
           classes: {type: object, description: As in a lease.}
           matched_pps: {type: number}
@@ -716,7 +727,7 @@ components:
             properties:
               verified_pps: {type: number}
               retransmitted_pps: {type: number}
-          placement: {enum: [ingress, reentry, fallback]}
+          placement: {enum: [ingress, reentry, fallback, redirect]}
           state:
             enum: [pending, active, announced, awaiting_approval, dry_run, refused, revoked,
                    withdrawn, expired]

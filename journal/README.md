@@ -89,6 +89,8 @@ Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attem
 - [nftables](nftables.md): The nftables back end.
 - [xdp](xdp.md): The XDP back end.
 - [flowspec](flowspec.md): The BGP FlowSpec back end.
+- [route-reflectors](route-reflectors.md): Scopes, graceful restart, and the lease bound behind a reflector.
+- [scrubber-redirects](scrubber-redirects.md): Redirects as leases, and limits for the excess.
 
 ## Stored state and trust
 

@@ -9,7 +9,7 @@ for 53 s although the revocation was `applied`.
 
 It does the same with its `pin_directory`, whose programs it detaches over netlink, without `CAP_BPF`.
 
-**What remains.** The rules of a previous socket router last until they expire. So do XDP rules of 0.4.0, which stored no path, if the
+**What remains.** A previous socket router's rules are [now removed too](filter-language.md#a-changed-socket-address). XDP rules of 0.4.0, which stored no path, last if the
 upgrade and the change are one restart.
 
 The detachment precedes the new back end's rules, so a flood passes for 0.3 to 1.7 s. Returning to XDP within a lease's lifetime counts its drops twice.

@@ -43,12 +43,29 @@ enforced lease with the same filter have separate rules, and no packet that pass
 ## What a back end cannot do
 
 Each of these has two situations that look alike in everything that the router can match, and need different results.
+A second reader (a model) checked them against RFC 8955 and 8956. Two did not hold as proofs, and are listed as costs below.
 
 | Limit | The two situations | What the product does |
 |---|---|---|
 | A FlowSpec or basic socket router lacks TTL, window or classes | A flood packet and a client's packet that differ only in that field | It declares its features, and the requester estimates the loss of the rule that remains |
 | IP options evade a FlowSpec length | FlowSpec has the total length and no header length. A flood packet with 4 bytes of options equals a client's packet that is 4 bytes longer | The lease's `detail` says so, and the requester widens the rule |
-| FlowSpec routes share no token bucket | The network of rank r can have 1/r of the class's traffic, so passing every distribution of clients needs the sum of those, which a flood of all networks fills | The lease's `detail` gives the sum |
 | A flood forges `never_limit_sources` | The exempt host's packet and the forged copy | The exemption holds, because the operator asked for it |
 | Rules with classes on two links of one path | To the second router, a retransmission whose first SYN the first router dropped is a new SYN. So is each SYN of a flood that enters between them | Each such rule costs a client from a new network one retransmission |
-| nftables behind MPLS labels | Its IP expressions need the packet's network header, which is the label stack | `doctor` warns, the lease is `announced`, and XDP parses labels |
+
+The components of RFC 8955 (4.2.2) and 8956 (3) are addresses, protocol, ports, ICMP type and code, TCP flags, total length, DSCP, fragment bits and the
+flow label, so the first two rows hold. The second is worse than stated: a router may also fail to find the ports and flags behind IP options (4.2.2.4).
+
+| Not impossible, but not built | What would do it | Why not |
+|---|---|---|
+| One token bucket for all verified sources on FlowSpec. Now rank r gets 1/r of the class's rate, and the lease's `detail` gives the sum | Give the complement of the verified networks the strict rate, and the route without a source the class's rate | For 200 scattered /24s the complement has about 200 × log2(2^24 / 200) = 3,300 prefixes, against a budget of 200 routes, and each would get a fraction of the strict rate |
+| The same, by the terminal action bit (7.3), with which a packet matches several routes | Nothing | The wider route also takes the unverified sources, and a router may choose between two rates (7.7) |
+| nftables behind MPLS labels. Now `doctor` warns, the lease is `announced`, and XDP parses labels | Raw payload expressions at the netdev hook, with one copy of each rule per label depth and IP header length | Its IP and transport expressions, and the sets of the classes, would all need a second form. XDP covers these links |
+
+The README's other data plane rows were checked for being out of date. Bridges and flowtables, the inserted MSS option and one extension header are fixed
+and no longer listed. The rows that remain each have a test that still shows them.
+
+## A changed socket address
+
+The old router's rules lasted until their expiry, because the new address might lead to the same router. No router identifier exists, but the protocol
+makes a router close its connection when another arrives. So the enforcer connects to the old address and waits twice its longest reconnect delay.
+If that connection survives, the routers differ. Comparing the two listings instead fails, because the new router soon has the same rules.

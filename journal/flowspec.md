@@ -12,7 +12,7 @@ speaker needs only OPEN, KEEPALIVE, NOTIFICATION and outgoing UPDATE.
 |---|---|---|
 | Packet or byte rate by default | Bytes | The packet action is newer. BGP confirms nothing, so a router that ignores it would leave the flood unlimited with no sign |
 | Packet size when the filter has none | 1,500 bytes; 60 or 80 for SYN and RST | A guess that is too small cuts below the member's lowest rate. One that is too large only limits less |
-| Route reflectors | `NO_ADVERTISE` | A second session has its own hold time and perhaps graceful restart, outside the 120 s bound |
+| Route reflectors | At first `NO_ADVERTISE` | A second session has its own hold time and perhaps graceful restart. [route-reflectors](route-reflectors.md) now accounts for them |
 | Two links on one router | Sum their rates | A rule cannot match an interface, and the lowest rate would make both links share one link's allowance |
 | `dns_response` and `udp` from port 53 | One rule | They encode to the same NLRI, so withdrawing one would remove the other |
 | A router that stops reading | Close after the hold time | Its keepalives would keep the session up while withdrawals wait in our queue |
@@ -56,6 +56,8 @@ BIRD offered graceful restart and long-lived graceful restart in these runs. Wit
 |---|---|---|
 | SIGKILL | 0.11, 0.11, 0.15 s (polled every 0.1 s) | 1.06, 1.20, 1.54 s |
 | SIGSTOP | 7.70, 8.50, 8.29 s | 1.06, 1.13, 1.12 s |
+
+These runs precede graceful restart. The texts of both RFCs have since been read; see [filter-language](filter-language.md#what-a-back-end-cannot-do).
 
 ## Fragments
 

@@ -132,6 +132,17 @@ function renderOverloadWarning({overload, capacity_fraction: fraction}) {
     overload.explanation);
 }
 
+/** @param {Incident} incident */
+function renderRedirectBanner({redirect}) {
+  if (!redirect) return false;
+  const severity = isInForce(redirect) && !redirect.ineffective ? 'good' : 'warning';
+  return h(`p.banner.${severity}`, {role: 'status', 'data-key': 'redirect'},
+    `The redirect to the scrubber at ${redirect.link} is ${formatConstant(redirect.state)}. ` +
+    (redirect.ineffective ? 'The flood still reached the victim, so it is limited in full.' :
+      `Its load without limits is ${formatRate(redirect.offered_pps)}, or ` +
+      `${formatBitRate(redirect.offered_bps)}.`));
+}
+
 /** @param {Limit[]} limits */
 function renderHarmWarning(limits) {
   const losses = limits.filter((limit) => limit.harmful).map((limit) =>
@@ -240,6 +251,7 @@ export async function loadIncidentPage(context, id) {
   return [
     renderHeader(context, incident),
     renderOverloadWarning(incident),
+    renderRedirectBanner(incident),
     renderHarmWarning(incident.limits),
     incident.state === 'open' ? renderOpenTiles(incident, sources) : renderClosedTiles(incident),
     h('div.columns', {},

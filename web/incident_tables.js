@@ -10,8 +10,8 @@ import {
   formatEvidence, formatLink, formatOfferedRate, formatOverride, formatPercentage, formatRate,
 } from './format.js';
 import {
-  renderCountdown, renderDropCount, renderLeaseActions, renderLeaseEvidence, renderLeaseRate,
-  renderLeaseState,
+  formatRuleRate, renderCountdown, renderDropCount, renderLeaseActions, renderLeaseEvidence,
+  renderLeaseRate, renderLeaseState,
 } from './lease_controls.js';
 import {readRateInput, renderRateInput} from './rate_input.js';
 import {describeSourceState, getLinkKey} from './sources.js';
@@ -125,7 +125,7 @@ export function renderProposalsCard(context, incident, members) {
         [h('b', {}, members.getLabel(asn)), renderNote(`${link} ${direction}`)],
       'Match': (proposal) =>
         [proposal.match, renderNote(`${formatRate(proposal.matched_pps)} match`)],
-      'Would pass': (proposal) => formatRate(proposal.rate_pps),
+      'Would pass': (proposal) => formatRuleRate(proposal),
       'Legitimate loss': (proposal) => formatPercentage(proposal.legitimate_loss_fraction),
       'Not ordered because': (proposal) => proposal.explanation,
       '': (proposal) => proposal.command !== null && renderAction(context, 'secondary', 'Order',

@@ -144,6 +144,7 @@ interface IncidentSummary {
   mode: string;
   proposals: Proposal[];
   capacity_fraction: number | null;
+  redirect: (Lease & {ineffective: boolean; offered_pps: number; offered_bps: number}) | null;
   overload: {cause: string; explanation: string} | null;
   reentries: Entry[];
   boundaries: Entry[];

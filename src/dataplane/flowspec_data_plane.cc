@@ -84,7 +84,7 @@ std::vector<std::string> FlowSpecDataPlane::list_warnings() const {
 std::string FlowSpecDataPlane::describe_bypass(const RuleMatch& match) const {
   const auto rule = rules_.find(match);
   if (rule == rules_.end()) return "";
-  const std::string excess = describe_route_excess(rule->second);
+  std::string excess = describe_route_excess(rule->second);
   if (!has_raised_route(match)) return excess;
   return excess + (excess.empty() ? "" : "; ") +
          "another scope needs the same route with a higher rate, which applies without add_path";

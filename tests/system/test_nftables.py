@@ -170,9 +170,9 @@ def test_changed_address_removes_only_another_routers_rules(namespace, start_lab
     enforcer = lab.get_enforcer(INGRESS_ASN)
     wait_for_leases(lab.get_manager(INGRESS_ASN), state="active")
     config = tomllib.loads(Path(enforcer.command[-1]).read_text())
-    port = config["dataplane"]["address"].split(":")[1]
-    address = f"localhost:{port}" if is_same_router else "127.0.0.1:1"
-    replace_data_plane(enforcer, f'type = "socket"\naddress = "{address}"')
+    host, port = config["dataplane"]["address"].split(":")
+    address = f"[::ffff:{host}]:{port}" if is_same_router else "127.0.0.1:1"
+    replace_data_plane(enforcer, f'type = "socket"\naddress = "{address}"\nallow_plaintext = true')
     if is_same_router:
         wait_until(lambda: "leads to the current router" in enforcer.read_log(), 10)
         time.sleep(3)

@@ -24,6 +24,10 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} victims stay at their capacity"}
+      - alert: BifrostRedirectIneffective
+        expr: max without (instance) (bifrost_ineffective_redirects) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} floods pass or bypass the scrubber"}
       - alert: BifrostLimitHarmful
         expr: max without (instance) (bifrost_harmful_limits) > 0
         for: 1m

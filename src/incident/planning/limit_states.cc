@@ -58,7 +58,7 @@ bool passes_flood(const PlanInput& input, const LimitKey& key, const DesiredLimi
 }
 
 // Nothing confirms an announced rule. It has no effect if the victim's samples since the route's
-// arrival show most of what the link counts, at several times the rule's rates.
+// arrival show most of what the link counts, at over twice the rule's rates.
 bool is_ineffective(const PlanInput& input, const LimitKey& key, const Assessment* assessment) {
   constexpr Duration kRoutePropagationTime = 2s;
   constexpr double kMinDeliveredFraction = 0.75;
@@ -70,10 +70,9 @@ bool is_ineffective(const PlanInput& input, const LimitKey& key, const Assessmen
     return false;
   }
   const LinkTraffic& traffic = assessment->traffic;
+  const double rate_pps = std::max(lease->get_total_pps(), lease->status->limit().rate_pps());
   return traffic.delivered_pps >
-         std::max(kMinDeliveredFraction * traffic.offered_pps,
-                  kMinEvasionFactor *
-                      std::max(lease->get_total_pps(), lease->status->limit().rate_pps()));
+         std::max(kMinDeliveredFraction * traffic.offered_pps, 2 * rate_pps);
 }
 
 // The flood of a boundary is limited by a fallback on the next link, or upstream at a member that

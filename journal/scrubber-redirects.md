@@ -1,0 +1,37 @@
+# Redirects to a scrubber
+
+## Problem
+
+With a scrubber that removed the whole flood, the limit at the ingress still dropped 41 of 49 requests of that link's clients, in a test by a model. Rate limiting
+was the only action.
+
+## The action
+
+| Option | Assessment |
+|---|---|
+| A separate message and table | Repeats expiry, nonces, approval, revocation, takeover and the audit log |
+| A flag on a limit | A node of 3ceab89 ignores the flag and limits |
+| A placement | **Chosen.** Every earlier release refuses an unknown placement, and each display already prints it |
+
+The lease is on the scrubber's link, not on each entry: one route serves all routers, and a revocation of a limit does not end it. The requester tracks it in
+a second lease controller, because the planner reads every lease of the first as a rule that hides traffic.
+
+A limit's route precedes the redirect's, and a router applies only the first. What the limit passes would skip the scrubber, so its route carries both actions.
+
+## The excess
+
+| Option | Assessment |
+|---|---|
+| Plan with the scrubber's capacity as the victim's | A signature rule ignores the capacity, so the alliance would drop the whole flood |
+| Cut every entry by the same fraction | Asks every member, and drops clients on links where a signature elsewhere would do |
+| Take the excess from the least harmful rules, largest first | **Chosen.** It is a last stage over the ordinary plan, whose rates are its lower bounds |
+
+## A redirect that does nothing
+
+Withholding limits is safe only while the victim is spared, and BGP confirms nothing. The count on the victim's own link decides. Limits then hide the
+evidence, so without memory they would be withdrawn and ordered every few seconds. The finding therefore lasts as long as the redirect.
+
+## Results
+
+Linux routers, kernel UDP clients at 100 requests a second, a flood of 3,000 pps, BIRD and FRR as reflectors, and an nftables scrubber.
+

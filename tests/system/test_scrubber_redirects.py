@@ -1,0 +1,94 @@
+"""Redirects to a scrubber, on Linux routers in network namespaces with no route out."""
+
+import time
+
+import pytest
+
+from support.bgp_reflection import REDIRECT_MARK
+from support.ixp_network import FLOOD_PPS
+from support.lab import wait_until
+from support.reflector_network import RESTART_TIME_S, TOLERANCE_S, ReflectorNetwork
+
+
+@pytest.fixture
+def network(create_namespace, tmp_path):
+    with ReflectorNetwork(create_namespace, tmp_path) as network:
+        network.add_ports()
+        yield network
+
+
+def start_scrubbed_flood(network, directory, action, capacity_pps, is_enforced=True):
+    """Member a redirects to its scrubber, and b hosts limits with nftables."""
+    redirect = f'[[dataplane.redirects]]\nlink = "dirty"\n{action}'
+    network.use_reflectors("a", ["ix", "victim"], directory, redirect)
+    for interface in ("dirty", "clean"):
+        network.add_link("a", interface, "scrubber")
+    (config_file,) = (network.directory / "a").glob("manager*.toml")
+    with open(config_file, "a") as config:
+        config.write(
+            f"""
+            [[prefixes]]
+            prefix = "198.18.0.0/24"
+            scrubber = {{link = "dirty", capacity_pps = {capacity_pps}}}
+            """
+        )
+    network.divert_to_scrubber()
+    network.nodes["a"].run("ip rule delete iif ix table 7")
+    if is_enforced:
+        network.nodes["a"].run(f"ip rule add fwmark {REDIRECT_MARK} table 7")
+    network.start_alliance()
+    network.start_flood("customer")
+    wait_until(lambda: network.agents["ix"].route_counts[-1] == 1, 10)
+
+
+def test_scrubber_takes_the_flood_and_limits_replace_it_in_a_fault(network, tmp_path_factory):
+    start_scrubbed_flood(
+        network, tmp_path_factory.mktemp("bgp"), 'route_target = "64512:666"', 2 * FLOOD_PPS
+    )
+    network.reflectors[0].kill()
+    failed_fraction = network.executor.submit(network.measure_failed_fraction, "customer", 6)
+    assert network.measure_flood_pps("scrubber") > 0.9 * FLOOD_PPS
+    assert network.measure_flood_pps("victim", 5) == 0
+    assert failed_fraction.result() < 0.01
+    incident = network.get_incident()
+    assert (incident["redirect"]["state"], incident["redirect"]["ineffective"]) == (
+        "announced",
+        False,
+    )
+    assert [entry["limit_state"] for entry in incident["ingress"]] == ["scrubbed"]
+    assert incident["limits"] == network.send_request("b", "GET", "/v1/audit").body["records"] == []
+    (lease,) = network.list_leases("a")
+    assert (lease["placement"], lease["link"], lease["vector"]) == ("redirect", "dirty", "any")
+    with network.nodes["a"].enter():
+        for command in ("lease list", "audit", f"incident show {network.incident_id}"):
+            assert "redirect" in network.run_command(f"{command} --config a/manager.toml").lower()
+
+    network.get_enforcer().kill()
+    wait_until(lambda: network.list_leases("b", link="customer", state="active"), 10)
+    wait_until(lambda: network.agents["ix"].route_counts[-1] == 0, RESTART_TIME_S + TOLERANCE_S)
+    assert network.measure_flood_pps("victim", 1) < 0.05 * FLOOD_PPS
+
+
+def test_alliance_drops_only_what_exceeds_the_scrubber(network, tmp_path_factory):
+    capacity_pps = 2 * FLOOD_PPS // 3
+    start_scrubbed_flood(
+        network, tmp_path_factory.mktemp("bgp"), 'next_hops = ["198.18.4.2"]', capacity_pps
+    )
+    failed_fraction = network.executor.submit(network.measure_failed_fraction, "customer", 7)
+    time.sleep(6)
+    assert 0.7 * capacity_pps < network.measure_flood_pps("scrubber") < capacity_pps
+    assert network.measure_flood_pps("victim", 1) == 0
+    assert failed_fraction.result() < 0.01
+    assert [lease["link"] for lease in network.list_leases("b")] == ["customer"]
+
+    assert network.send_request("a", "DELETE", f"/v1/incidents/{network.incident_id}").status == 200
+    wait_until(lambda: network.agents["ix"].route_counts == [0, 1, 0], 5)
+
+
+def test_flood_is_limited_if_routers_ignore_the_redirect(network, tmp_path_factory):
+    start_scrubbed_flood(
+        network, tmp_path_factory.mktemp("bgp"), 'route_target = "64512:666"', 2 * FLOOD_PPS, False
+    )
+    wait_until(lambda: network.list_leases("b", link="customer", state="active"), 10)
+    assert network.measure_flood_pps("victim", 5) < 0.05 * FLOOD_PPS
+    assert network.get_incident()["redirect"]["ineffective"]
