@@ -95,16 +95,23 @@ A count covers the last second, and a round's samples up to 3 s. A new flood fil
 The 14 listed `L1` schedules failed in 21 of 42 runs with three timings each, and in 11 after the first three corrections. The two builds also differed in other
 changes. Shortening the window of `offered_pps` itself was rejected, because the rate test would read a burst of 0.2 s as a rate.
 
-| Still failing | Cause |
-|---|---|
-| `varied` 251106423 | The first round has inbound samples only, and the other entry's count does not show the flood yet |
-| `overrides` 850100143, 850100467 | Probably: the rule of an earlier incident has hidden a part of the sampled 3 s |
-| `varied` 231106484, 850100479 | Fail in one timing of three; not traced |
+Seven schedules still failed, all because one round mixed figures from different times or sources:
+
+| Seeds | Cause | Correction |
+|---|---|---|
+| `irregular` 220805671 | Hidden links got their latest rate for 3 s, and the others their samples of 0.5 s | Once counts are used, every link gets its rate of the last second. This replaces the table's second row |
+| `varied` 211101960 | One link had a rate since the watch's start, and another only a diluted second | Such a round is skipped in the first 2 s of a name |
+| `varied` 251106423 | Inbound samples lacked what returned on an unprobed customer link | Counts are used if an edge link counts packets and has no samples |
+| `overrides` 850100467 | A rule had been lifted within the sampled 3 s | Likewise if it has under half of them while the total is steady |
+| `overrides` 850100143 | Another incident's rule hid an entry from the history | An unnamed link with a dropping rule gets its count |
+| `varied` 231106484, `irregular` 771300109 | Not traced: they vanished when the timings shifted | |
+
+All seven pass at six timings. Failed: using counts whenever they exceed the samples. A young flood does that on every link, and the probes
+answer at different instants, so two equal floods got 0.67 and 0.33. Preferring an estimated count to complete samples gave 0.60 for 0.67.
 
 ## What remains
 
-- A first round that lacks one of the victim's links shows shares of the rest only.
 - A packet that leaves the victim's member and returns is sampled twice, which doubles its weight.
-- Copies of a few packets that enter unprobed and also elsewhere cannot be attributed, and can get a transit link limited.
+- Copies of a packet that enters a member unprobed and also reaches it on a probed link cannot be attributed, and can get a transit link limited.
 - Link samples prove at most about 500 pps. An outbound entry with a higher ceiling, behind a limited reentry and without
   a rate balance, stays unnamed. Its flood is limited at the reentry.

@@ -18,8 +18,6 @@ traced through its verdicts. Other listed seeds may have further causes.
 
 | Seeds | Cause |
 |---|---|
-| `floods` 240101999; probably `clients` 230006913, 230010002, 250004600, `visibility` 250205831 | A crowd starts in the fifth second of traffic, which is the sixth of the simulated probe |
-| `degraded` 220506321, 220507698, 240511980, 250503581, 250512214 | The simulated transport dials only at instants at which a slow manager is paused. All five pass if it also connects to a process that ran in the last 0.1 s |
 | Probably `degraded` 7600014, 200504882 | Two overlapping `slow` faults leave the victim's only manager no time at all |
 | `degraded` 58 | The entry is named at once, but the alert gets 503 while the disks are full, so the simulated operator does not see it |
 | `operator` 220400413 | The link's second lease awaits an approval that the schedule never gives |

@@ -47,8 +47,17 @@ at production rates none is. The rate is therefore marked as a lower bound, for 
 
 | Ground truth | Twin with the same matches | What still separates them |
 |---|---|---|
-| Enters a member unprobed, leaves on X, returns on the probed P | Enters on P, leaves on X, returns unprobed | Nothing before a limit. Behind one on P, X keeps its rate only in the first case, but the member cannot verify an order for X: each sample has an arrival there, as transit has |
-| Enters on A, leaves, returns on B | Enters on B, leaves, returns on A | The mean TTLs, unless other packets with the right TTLs share one link: 10% with TTL 255 raise its mean by 20 hops |
+| Enters a member unprobed, leaves on X, returns on the probed P | Enters on P, leaves on X, returns unprobed | The mean TTLs, as in the next row. Behind a limit on P, X keeps its rate only in the first case, but the member cannot verify an order for X: each sample has an arrival there, as transit has |
+| Enters on A, leaves, returns on B | Enters on B, leaves, returns on A | The mean TTLs, unless other packets with the right TTLs share one link: 10% with TTL 255 raise its mean by 20 hops. Behind a limit on the first entry, the counts |
+
+`ExchangedEntriesDifferOnlyInTheirMeanTtls` builds both pairs and compares the members' answers byte for byte. A second reader (a model) found
+two errors in the first version of this table, which called both pairs undecidable:
+
+- It said that nothing separates the first pair before a limit. The mean TTLs do, but a wrong guess there would limit an exit that only
+  carries transit, and the member could not check it. Not using them is a choice.
+- Other packets hide the order only if every watched filter matches them. A signature's filter usually excludes them, so the entries are now
+  compared by the filter whose counts agree best. That fixed `SignaturesTtlsOrderIngressAndReentry`. `MixedTtlsSwapEntryAndReentry` still
+  fails, probably because the first rounds have only estimated TTLs and outweigh the few samples that pass the limits.
 
 In both rows the harm is a wrong label. Every packet of the flood crosses P, and both A and B, and these links are limited whichever
 comes first. No link without the flood is. `DetourTest` checks that for each ground truth and its twin.
@@ -65,3 +74,23 @@ into the member were therefore discarded. A periodic job looks like such a stall
 A stall ends with its backlog, and the backlog has digests. The samples are now looked up once more, up to 1 s after the silence's end,
 and count if they are absent there too. The silences of the members behind unprobed member links count as well; the simulator's `backlog`
 850100051 limited a transit link without them. A stall that lasts for over 6 s still equals an idle link.
+
+Two later failures made a member link the entry of packets that its peer had "neither seen nor counted":
+
+| Seed | Cause | Fix |
+|---|---|---|
+| `backlog` 230304638 | The first guess was the stall itself. The peer's counts would have refuted the denial, but its manager pruned the lookup: summaries were searched only up to the samples' time, and the backlog came later | For old samples they are searched up to the present |
+| `early` 200604006 | A copy lay just outside the peer's buckets, and the counts of a young flood differed by over 10% | A denied copy is no evidence |
+
+## Silent mirrors
+
+| Link with the silent mirror | What else is observed | Result |
+|---|---|---|
+| Member link with two probes | The far end's match | Was already transit |
+| Member link with one probe | The sample arrived at the peer, and has no other way out of it | Now transit. It was listed as undecidable, but its supposed twin has no match at the peer |
+| The same, and the peer has an unobserved edge link | The same match | Equals a detour over two unprobed links |
+| Edge link, silent in both directions | Nothing | Equals a link that has failed, and whose traffic has moved to the unprobed one (`SilentMirrorOfAnEdgeLinkEqualsAnUnprobedEntry`) |
+| Edge link with a rule (`degraded` 250508470) | The rule's drop counter still rises | Decidable, but not used. The counter is read every 5 s, so two readings can take longer than the deadline for the twin's name |
+
+The second row has a twin of its own: the peer dropped the packet after a detour. TTLs separate them. A first version compared the means behind
+a limit too, where the two links carry different packets, and limited the transit link after 10 s.

@@ -57,3 +57,15 @@ the next such change; a stream per process would be better. The two new failures
   the larger baseline, and a limit of 8 pps rose to 604. Preferring a complete profile within one
   incident did not help, nor did letting a driver replace its partial profile: the complete one belonged
   to the merged duplicate. The seed passed once that was consulted too.
+
+## Two faults of the model
+
+| Fault | What the daemons do | Schedules that it failed |
+|---|---|---|
+| Probes started 1 s before the warm-up, so a crowd in the checker's fifth recorded second was in their sixth | `warm_up_s` is defined as the probes' record. Starting them with it also removes a second of history that L4 does not grant | Four `L3`, one `L2` |
+| A dial needed both processes to be running at a multiple of 250 ms, which a slow manager could miss for good | The kernel queues the connection, and the handshake advances in each time slice. It now takes two slices of each slow side | Five of `degraded` |
+
+## Profile
+
+In six `varied` schedules, the harness, lab routers and checker took 19% of the CPU time, and the allocator 13%. No function had over 3.3%,
+so nothing was changed. The rest is the daemons' own code.
