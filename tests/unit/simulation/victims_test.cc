@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "lab/report/victim_outcome.h"
 #include "tests/simulation/simulation.h"
@@ -6,31 +6,42 @@
 namespace bifrost::simulation {
 namespace {
 
-// Returns the goals that the named case misses at a fiftieth of its rates.
-std::vector<std::string_view> list_missed_goals(std::string_view name) {
+// Plays `victim_case` at a fiftieth of its rates.
+void expect_all_goals(const lab::VictimCase& victim_case, const char* verdict_policy) {
   constexpr double kRateScale = 50;
-  const std::vector<lab::VictimCase> cases = lab::list_named_victim_cases();
-  const lab::VictimCase& victim_case = *std::ranges::find(cases, name, &lab::VictimCase::name);
-  const lab::Scenario scenario =
-      lab::parse_scenario(lab::build_victim_scenario(victim_case, kRateScale)).value();
+  lab::Json document = lab::build_victim_scenario(victim_case, kRateScale);
+  document["verdict_policy"] = verdict_policy;
+  const lab::Scenario scenario = lab::parse_scenario(document).value();
   const lab::VictimOutcome outcome =
       lab::measure_victim_outcome(scenario, run_simulation(scenario));
-  std::vector<std::string_view> goals;
-  for (const auto& [goal, is_met] : lab::check_victim_goals(victim_case, outcome)) {
-    if (!is_met) goals.push_back(goal);
-  }
-  return goals;
+  EXPECT_THAT(lab::check_victim_goals(victim_case, outcome),
+              testing::Each(testing::Pair(testing::_, true)));
+  EXPECT_THAT(outcome.innocent_links, testing::IsEmpty());
 }
 
-class NamedVictimTest : public testing::TestWithParam<const char*> {};
+class NamedVictimTest : public testing::TestWithParam<std::tuple<const char*, const char*>> {};
 
 TEST_P(NamedVictimTest, MeetsAllGoals) {
-  EXPECT_EQ(list_missed_goals(GetParam()), std::vector<std::string_view>());
+  const auto [name, verdict_policy] = GetParam();
+  const std::vector<lab::VictimCase> cases = lab::list_named_victim_cases();
+  expect_all_goals(*std::ranges::find(cases, name, &lab::VictimCase::name), verdict_policy);
 }
 
 INSTANTIATE_TEST_SUITE_P(Cases, NamedVictimTest,
-                         testing::Values("cgnat-random-udp", "dns-queries", "vpn-random-ports",
-                                         "web-crowd", "copied-syns"));
+                         testing::Combine(testing::Values("cgnat-random-udp", "dns-queries",
+                                                          "vpn-random-ports", "web-crowd",
+                                                          "copied-syns"),
+                                          testing::Values("strict", "gated")));
+
+// These have missed a goal. journal/realistic-victims.md gives the causes.
+class GeneratedVictimTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(GeneratedVictimTest, MeetsAllGoalsWithTheGate) {
+  expect_all_goals(lab::generate_victim_case(GetParam()), "gated");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, GeneratedVictimTest,
+                         testing::Values(31, 38, 70, 1067, 1120, 1126, 1200));
 
 }  // namespace
 }  // namespace bifrost::simulation
