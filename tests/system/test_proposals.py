@@ -36,6 +36,18 @@ def test_proposed_command_orders_a_flood_within_its_budget(start_lab):
     assert incident["proposals"] == []
 
 
+def test_reload_to_the_strict_policy_limits_a_flood_within_its_budget(start_lab):
+    lab = start_lab(make_small_flood_scenario())
+    victim = lab.get_manager(VICTIM_ASN)
+    incident = wait_for_incident(victim, lambda each: each["proposals"], "a proposal")
+    assert incident["verdict_policy"] == "gated"
+    config = Path(victim.config_file)
+    config.write_text('verdict_policy = "Strict"\n' + config.read_text())
+    os.kill(victim.pid, signal.SIGHUP)
+    assert wait_for_limits(victim, {"b-edge": "active"})["verdict_policy"] == "strict"
+    assert victim.read_metrics()["bifrost_config_restart_pending"] == 0
+
+
 def test_observed_prefix_counts_drops_until_its_mode_changes(start_lab):
     lab = start_lab(make_chain(flows=[make_flood()]))
     victim = lab.get_manager(VICTIM_ASN)

@@ -46,6 +46,11 @@ bool loses_more_than_it_saves(const PlanInput& input, const Verdicts& verdicts,
     return false;
   }
   const Assessment& assessment = found->second;
+  // A gap in the handshakes does not undo the failures on which a lease may rest.
+  if (assessment.group->uses_handshakes && !assessment.decision.is_flood() &&
+      input.leases.has_held_lease(key)) {
+    return false;
+  }
   const std::optional<double> load_fraction =
       find_budget_fraction(input, *assessment.stream, *assessment.group);
   if (!load_fraction || !desired.legitimate_loss) return false;

@@ -39,7 +39,7 @@ def make_small_flood_scenario():
     flood = make_flood(vector="udp", pps=300, start_s=8, source_port=123)
     flows = [make_clients(vector="udp", pps=1000), flood]
     scenario = make_chain(flows=flows, alerts=[make_alert(vector="udp", at_s=10)])
-    scenario["networks"][0]["prefix_settings"] = [{"prefix": VICTIM, "verdict_policy": "gated"}]
+    scenario["verdict_policy"] = "gated"  # The managers' files then have no such setting.
     return scenario
 
 

@@ -37,6 +37,22 @@ TEST_F(PrefixPolicyTest, GateProposesASmallFloodAndLimitsItOnceItExceedsTheBudge
   EXPECT_LT(measure_delivered_pps(flood, 5s), 0.01 * flood.pps);
 }
 
+TEST_F(PrefixPolicyTest, OnlyTheGateLimitsACrowdBesideASignatureAboveTheCapacity) {
+  Flow& clients = add_flow(kFromD, 1000);
+  clients.spec.vector = wire::VECTOR_UDP;
+  start_flood(20'000, {.capacity = PacketRate{5000}});
+  clients.pps = 7000;
+  run_for(2s);
+  expect_limits_throughout({"c-edge"}, 20s);
+  EXPECT_EQ(get_links(get_view().findings.undecided_entries()), Names{"d-edge"});
+  EXPECT_EQ(get_view().findings.proposals_size(), 1);
+  EXPECT_EQ(get_view().findings.overload_cause(), wire::OVERLOAD_CAUSE_POSSIBLE_CROWD);
+  apply_settings({.capacity = PacketRate{5000}, .verdict_policy = wire::VERDICT_POLICY_GATED});
+  run_for(15s);
+  EXPECT_EQ(get_limited_links(), (Names{"c-edge", "d-edge"}));
+  EXPECT_NEAR(measure_delivered_pps(clients, 5s), 3500, 400);
+}
+
 TEST_F(PrefixPolicyTest, OrderedProposalSurvivesATakeover) {
   const Flow& flood = start_flood(300, {.verdict_policy = wire::VERDICT_POLICY_GATED});
   run_for(5s);

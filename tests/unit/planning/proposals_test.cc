@@ -117,6 +117,16 @@ TEST_F(GateTest, RuleThatLosesMoreThanItSavesAwaitsAnOrder) {
   EXPECT_TRUE(get_plan().limits.contains(key));
 }
 
+TEST_F(GateTest, LeaseOnSynsOutlastsAGapInTheHandshakes) {
+  // The ceilings have learned the flood, so it is within the budget.
+  const size_t plain = add_plain_group(4000);
+  stream_.groups[plain].uses_handshakes = true;
+  add_traffic(kEdge, plain, 1500, 4000);
+  stream_.found.entries[0].traffic[plain].vector_client_pps = 20;
+  add_lease({kEdge, kUdp}, 100);
+  EXPECT_TRUE(get_plan().limits.contains({kEdge, kUdp}));
+}
+
 class RequesterModeTest : public PlanningTest {
  protected:
   RequesterModeTest() { add_traffic(kEdge, add_plain_group(200), 9000, 200); }
