@@ -195,6 +195,7 @@ Json generate_congestion_scenario(const std::string& name, CongestionOptions opt
   Json scenario = {{"seed", options.seed},
                    {"round_trip_ms", spec.round_trip_ms},
                    {"warm_up_s", 10},
+                   {"verdict_policy", "gated"},
                    {"background", {{"mean_pps", 10}}}};
   add_members(options.network_count, spec, scenario);
   lab::Random random(options.seed);

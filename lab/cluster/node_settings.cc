@@ -10,6 +10,19 @@
 namespace bifrost::lab {
 namespace {
 
+bool has_shared_prefix(const Scenario& scenario) {
+  std::set<std::pair<Prefix, Asn>> claims;
+  for (const NetworkSpec& network : scenario.networks) {
+    for (const Prefix& prefix : network.prefixes) claims.emplace(prefix, network.asn);
+  }
+  const std::pair<Prefix, Asn>* enclosing = nullptr;
+  for (const auto& claim : claims) {
+    if (enclosing == nullptr || !enclosing->first.contains(claim.first)) enclosing = &claim;
+    if (enclosing->second != claim.second) return true;
+  }
+  return false;
+}
+
 // Leaves room for packets that a user feeds to a probe.
 constexpr double kMinLinkRatePps = 10'000;
 // A real probe has its own disk. Those of a lab host share one, and a sync takes 0.3 ms of CPU.
@@ -61,7 +74,8 @@ void add_manager_settings(const Scenario& scenario, const NetworkLayout& network
   if (!scenario.is_gated) config["verdict_policy"] = "strict";
   config["prefixes"] = scenario.get_network(network.asn).prefix_settings;
   config["policy"]["min_rate_pps"] = scenario.get_min_rate_pps();
-  config["policy"]["shared_prefix_mode"] = "automatic";  // The lab's members trust each other.
+  // The lab's members trust each other. Commit 3ceab89 rejects this setting too.
+  if (has_shared_prefix(scenario)) config["policy"]["shared_prefix_mode"] = "automatic";
   config["policy"].merge_patch(scenario.get_network(network.asn).policy);
 }
 
