@@ -23,6 +23,9 @@ MemberLinks collect_links(const Entries& entries) {
 
 size_t count_undecided_entries(const IncidentView& incident) {
   MemberLinks links = collect_links(incident.findings.undecided_entries());
+  for (const wire::IncidentFindings::Entry& entry : incident.findings.undecided_entries()) {
+    if (entry.has_flood_ended()) links.erase({entry.asn(), entry.link()});
+  }
   for (const auto& link : collect_links(incident.link_overrides)) links.erase(link);
   return links.size();
 }

@@ -23,6 +23,10 @@ bool is_named(const EntryVerdict& entry) {
   return entry.verdict == wire::VERDICT_FLOOD && entry.kind <= EntryKind::kReentry;
 }
 
+bool is_suspect(const EntryVerdict& entry) {
+  return entry.reason == wire::VERDICT_REASON_SUSPECT;
+}
+
 template <typename Message>
 void set_link(const DirectedLink& link, const Confirmation& confirmation, Message& message) {
   message.set_asn(link.asn.value);
@@ -133,6 +137,13 @@ void EntryRecord::inherit_findings(const wire::IncidentFindings& findings) {
     entries_[get_directed_link(message)] = decode_named_entry(message, EntryKind::kReentry);
     rates[get_directed_link(message)] = {get_pps(message), 0};
   }
+  for (const EntryMessage& message : findings.undecided_entries()) {
+    if (message.reason() != wire::VERDICT_REASON_SUSPECT) continue;
+    EntryVerdict& entry = entries_[get_directed_link(message)] =
+        decode_named_entry(message, EntryKind::kIngress);
+    std::tie(entry.verdict, entry.reason) = std::pair(message.verdict(), message.reason());
+    peers_[get_directed_link(message)] = message.peers();
+  }
   for (const auto* list : {&findings.ingress(), &findings.reentries()}) {
     for (const EntryMessage& message : *list) peers_[get_directed_link(message)] = message.peers();
   }
@@ -198,7 +209,7 @@ Peers EntryRecord::list_peers(const DirectedLink& link, const CountFinder& find_
 
 void EntryRecord::record_peers(const CountFinder& find_count) {
   for (const auto& [link, entry] : entries_) {
-    if (is_named(entry)) peers_[link] = list_peers(link, find_count);
+    if (is_named(entry) || is_suspect(entry)) peers_[link] = list_peers(link, find_count);
   }
 }
 
@@ -208,13 +219,15 @@ bool EntryRecord::record_plan(const std::string& incident_id, const LimitPlan& p
   proposals_ = plan.proposals;
   flooded_links_.clear();
   for (const auto& [link, entry] : plan.entries) {
-    if (is_named(entry)) flooded_links_.insert(link);
+    if (is_named(entry) || is_suspect(entry)) flooded_links_.insert(link);
   }
   for (const LimitKey& key : plan.limits | std::views::keys) flooded_links_.insert(key.link);
   std::map<DirectedLink, EntryVerdict> entries = plan.entries;
   for (const auto& [link, previous] : entries_) {
-    if (!is_named(previous) || !has_capacity_for(entries, link)) continue;
-    if (EntryVerdict& entry = entries[link]; !is_named(entry)) entry = previous;
+    if ((!is_named(previous) && !is_suspect(previous)) || !has_capacity_for(entries, link))
+      continue;
+    EntryVerdict& entry = entries[link];
+    if (!is_named(entry) && (is_named(previous) || !is_suspect(entry))) entry = previous;
   }
   add_limited_entries(plan, leases, entries);
   bool has_new_name = false;
@@ -397,7 +410,8 @@ void EntryRecord::add_to_findings(const CountFinder& find_count,
     const auto state = limit_states_.find(*link);
     message.set_limit_state(state == limit_states_.end() ? wire::LIMIT_STATE_NO_FLOOD
                                                          : state->second);
-    message.set_has_flood_ended(is_named(entry) && !flooded_links_.contains(*link));
+    message.set_has_flood_ended((is_named(entry) || is_suspect(entry)) &&
+                                !flooded_links_.contains(*link));
     message.set_share(pps > 0 ? pps / std::max(pps, total_pps) : 0);
     message.set_offered_pps(find_count(*link).value_or(LinkCount{}).offered_pps);
   }

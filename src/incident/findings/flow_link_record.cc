@@ -7,9 +7,11 @@
 namespace bifrost {
 
 void FlowLinkRecord::inherit_findings(const wire::IncidentFindings& findings) {
-  for (const wire::IncidentFindings::Entry& entry : findings.ingress()) {
-    if (entry.evidence_grade() != wire::EVIDENCE_GRADE_DIGEST)
-      links_[get_directed_link(entry)] = {entry.unlimited_pps(), entry.share()};
+  for (const auto* entries : {&findings.ingress(), &findings.undecided_entries()}) {
+    for (const wire::IncidentFindings::Entry& entry : *entries) {
+      if (entry.evidence_grade() != wire::EVIDENCE_GRADE_DIGEST)
+        links_[get_directed_link(entry)] = {entry.unlimited_pps(), entry.share()};
+    }
   }
 }
 

@@ -320,6 +320,13 @@ TEST_P(MemberWithoutProbesTest, GetsAnAlertASuspectAndARuleThatEndsWithTheFlood)
   flood.pps = 0;
   run_for(75s);
   EXPECT_THAT(get_limited_links(), IsEmpty());
+
+  stop_manager('a', 0);
+  run_for(15s);
+  const wire::IncidentFindings::Entry suspect = get_view(1).findings.undecided_entries().at(0);
+  EXPECT_EQ(suspect.link(), "a-edge");
+  EXPECT_TRUE(suspect.has_flood_ended());
+  EXPECT_GT(suspect.share(), 0.9);
 }
 
 INSTANTIATE_TEST_SUITE_P(HeadersAndFlows, MemberWithoutProbesTest, testing::Bool());
