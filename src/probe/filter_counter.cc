@@ -52,15 +52,21 @@ void FilterCounter::add_packets(const PacketBatch& batch) {
 }
 
 std::vector<TrafficCount> FilterCounter::restart_counts(std::shared_ptr<const FilterSet> filters) {
+  for (size_t index = 0; index < scaled_counts_.size(); ++index)
+    counts_[index] += scaled_counts_[index];
+  scaled_counts_.clear();
   filters_ = std::move(filters);
   return std::exchange(counts_, std::vector<TrafficCount>(filters_ ? filters_->filters.size() : 0));
 }
 
 void FilterCounter::scale_counts(double factor) {
-  for (TrafficCount& count : counts_) {
+  scaled_counts_.resize(counts_.size());
+  for (size_t index = 0; index < counts_.size(); ++index) {
+    TrafficCount count = std::exchange(counts_[index], {});
     count.packet_count *= factor;
     count.ttl_sum *= factor;
     count.byte_count *= factor;
+    scaled_counts_[index] += count;
   }
 }
 

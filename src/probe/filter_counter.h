@@ -20,7 +20,7 @@ struct FilterSet {
 class FilterCounter {
  public:
   void add_packets(const PacketBatch& batch);
-  // Lets each packet so far stand for `factor` packets.
+  // Lets each packet since the last call stand for `factor` packets.
   void scale_counts(double factor);
 
   // Returns the counts of the previous filters, in their order, and starts to count `filters`,
@@ -29,7 +29,8 @@ class FilterCounter {
 
  private:
   std::shared_ptr<const FilterSet> filters_;
-  std::vector<TrafficCount> counts_;
+  std::vector<TrafficCount> counts_;         // Since the last call of scale_counts().
+  std::vector<TrafficCount> scaled_counts_;  // Before it. Empty without a call.
 };
 
 }  // namespace bifrost

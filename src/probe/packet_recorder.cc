@@ -65,12 +65,12 @@ void PacketRecorder::report_lost_packets(Direction direction, double packet_coun
   new_lost_counts_[direction] += packet_count;
 }
 
-// The packets of the open time slice stand for the lost ones too.
+// The packets that were recorded since the previous loss stand for the lost ones too.
 void PacketRecorder::assign_lost_packets(Recording& recording) const {
   constexpr Duration kMaxAssignmentDelay = 500ms;
   if (clock_.now() - recording.loss_time > kMaxAssignmentDelay) recording.unassigned_lost_count = 0;
   const auto lost_count = uint64_t(recording.unassigned_lost_count);
-  const double ratio = double(lost_count) / double(recording.new_packet_count);
+  const double ratio = double(lost_count) / double(recording.rate_sampler.get_unscaled_count());
   if (lost_count == 0 || ratio > kMaxLossRatio) return;
   recording.unassigned_lost_count -= double(lost_count);
   recording.new_packet_count += lost_count;

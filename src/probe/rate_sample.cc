@@ -197,8 +197,10 @@ void RateSampler::add_packets(const PacketBatch& batch) {
 }
 
 void RateSampler::scale_counts(double factor) {
-  for (RateEntry& entry : entries_) entry.packet_count *= float(factor);
-  lost_count_ += (factor - 1) * (double(packet_count_) + lost_count_);
+  for (; scaled_entry_count_ < entries_.size(); ++scaled_entry_count_)
+    entries_[scaled_entry_count_].packet_count *= float(factor);
+  lost_count_ += (factor - 1) * double(get_unscaled_count());
+  scaled_packet_count_ = packet_count_;
 }
 
 RateSample RateSampler::take_sample() {
@@ -208,6 +210,7 @@ RateSample RateSampler::take_sample() {
       weight_ * std::max(1.0, link_packet_count / std::max<double>(packet_count_, 1));
   RateSample sample(std::exchange(entries_, {}), resolution, link_packet_count);
   entries_.reserve(entry_count + entry_count / 4);
+  scaled_packet_count_ = scaled_entry_count_ = 0;
   weight_ = std::max(1.0, double(std::exchange(packet_count_, 0)) / kTargetSampledCount);
   skip_count_ = random_.generate_skip_count(1 / weight_);
   return sample;
@@ -220,6 +223,7 @@ void RateSampler::halve_sample() {
     entries_[index].packet_count *= 2;
   }
   entries_.resize(entries_.size() / 2);
+  scaled_entry_count_ /= 2;
 }
 
 }  // namespace bifrost

@@ -109,8 +109,10 @@ class RateSampler {
   explicit RateSampler(uint64_t seed) : random_(seed) {}
 
   void add_packets(const PacketBatch& batch);
-  // Lets each packet so far stand for `factor` packets.
+  // Lets each packet since the last call stand for `factor` packets.
   void scale_counts(double factor);
+  // Returns the number of those packets.
+  uint64_t get_unscaled_count() const { return packet_count_ - scaled_packet_count_; }
 
   // Returns the sample of the packets since the last call, not compacted.
   RateSample take_sample();
@@ -123,6 +125,8 @@ class RateSampler {
   double weight_ = 1;  // The inverse of the sampling probability.
   size_t skip_count_ = 0;
   uint64_t packet_count_ = 0;
+  uint64_t scaled_packet_count_ = 0;
+  size_t scaled_entry_count_ = 0;
   double lost_count_ = 0;  // What scale_counts() has added.
 };
 

@@ -317,6 +317,13 @@ TEST(FrameDispatcher, UnreadablePseudowireThatResemblesIpv4IsAGap) {
   EXPECT_EQ(dispatch_all({}, {add_mpls_header(macsec)}).gaps[0].size(), 1);
 }
 
+TEST(FrameDispatcher, KnownIssueEncryptedPseudowireThatResemblesIpv6IsNoGap) {
+  std::string macsec = build_frame(make_syn(1, "2001:db8::1"), LinkType::kRawIp);
+  macsec.replace(12, 2, "\x88\xe5");
+  EXPECT_THAT(dispatch_all({}, {add_mpls_header(macsec)}).gaps[0], IsEmpty());
+  EXPECT_EQ(dispatch_all({.has_pseudowires = true}, {add_mpls_header(macsec)}).gaps[0].size(), 1);
+}
+
 TEST(FrameDispatcher, IpOverMplsIsNoGapForAnySourceNetwork) {
   std::vector<std::string> frames;
   for (const char* destination : {"198.18.0.1", "2001:db8::1"}) {

@@ -267,5 +267,28 @@ TEST_F(RatesTest, RequesterWithTooManyFiltersGetsBusyAndYieldsItsWatches) {
   EXPECT_TRUE(watch_rates(make_filter(kVictim)).is_exact());
 }
 
+TEST_F(RatesTest, IncludesTheLostPacketsOfAnOverloadedInput) {
+  add_flow({make_spec(kVictim), 15'000});
+  add_flow({make_spec("198.18.0.2"), 5000});
+  watch_rates(make_filter(kVictim));
+  for (const double factor : {2, 10}) {
+    for (int second = 0; second < 8; ++second) {
+      run_overloaded(1s, 20'000, factor);
+      const wire::RateReport report = watch_rates(make_filter(kVictim));
+      if (second == 0 && factor == 10) continue;  // That second has both factors.
+      EXPECT_NEAR(report.offered_pps(), 15'000 * factor, 1500 * factor);
+      EXPECT_LT(report.peak_pps(), 16'000 * factor);
+    }
+    const wire::SampleResponse response =
+        call_sampler(make_sample_request(make_filter(kVictim), 1s));
+    EXPECT_NEAR(response.rates().lost_fraction(), 1 - 1 / factor, 0.02);
+    EXPECT_NEAR(response.offered_count(), 15'000 * factor, 3000 * factor);
+  }
+  loop_.run_for(20s);
+  const wire::RateReport report = watch_rates(make_filter(kVictim));
+  EXPECT_NEAR(report.offered_pps(), 15'000, 100);
+  EXPECT_EQ(report.lost_fraction(), 0);
+}
+
 }  // namespace
 }  // namespace bifrost
