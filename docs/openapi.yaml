@@ -897,6 +897,8 @@ components:
         peer_asn: {type: integer}
         has_enforcer: {type: boolean, description: False if the link cannot be limited.}
         connected: {type: boolean}
+        probes: {type: array, items: {type: string}, description: The names in the link's `probes` setting.}
+        disconnected_probes: {type: array, items: {type: string}}
         recording: {type: boolean}
         last_seen_unix_s: {$ref: "#/components/schemas/LastSeen"}
         consequence: {type: string, description: Of the disconnection.}
