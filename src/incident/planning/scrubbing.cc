@@ -3,7 +3,9 @@
 #include <cmath>
 #include <ranges>
 
+#include "incident/planning/limit_overlaps.h"
 #include "incident/planning/victim_load.h"
+#include "packet/filter_algebra.h"
 
 namespace bifrost {
 namespace {
@@ -11,38 +13,53 @@ namespace {
 // Estimates of the legitimate loss that differ by less count as equal, so that rules do not swap.
 constexpr double kLossResolution = 0.05;
 
-// The traffic that a rule matches on its link, at its peak.
-TrafficRate get_matched_rate(const DesiredLimit& desired) {
-  double packet_size = desired.count ? desired.count->bits_per_packet / kBitsPerByte : 0;
-  if (packet_size == 0 && desired.evidence != nullptr) {
-    for (const Sample& sample : desired.evidence->samples) {
-      packet_size += static_cast<double>(sample.input.get_packet_size()) /
-                     static_cast<double>(desired.evidence->samples.size());
-    }
+// A rule of the plan, and the traffic that it matches at its peak.
+struct ExcessRule {
+  LimitKey key;
+  const TrackedLease* held_lease = nullptr;
+  double own_pps = 0;
+  double transit_pps = 0;  // It entered the alliance elsewhere, and is counted there.
+  double packet_size = 0;
+  bool has_operator_choice = false;
+  double loss_rank = 0;
+
+  TrafficRate get_rate(double pps) const { return TrafficRate::from_packets(pps, packet_size); }
+  // Upstream rules come before those that share their packets. A lease that is held comes first
+  // among equals, so that the rules do not swap.
+  auto get_rank() const {
+    return std::tuple(!has_operator_choice, transit_pps > 0, loss_rank, held_lease == nullptr,
+                      -own_pps);
   }
-  return TrafficRate::from_packets(std::max(desired.get_peak_pps(), desired.flood_pps),
-                                   packet_size);
-}
+};
 
 double get_passed_pps(const wire::Limit& limit) {
   return limit.rate_pps() + limit.classes().verified_pps() + limit.classes().retransmitted_pps();
 }
 
-bool has_operator_choice(const DesiredLimit& desired) {
-  return desired.is_manual || desired.has_operator_rate;
+double estimate_packet_size(const DesiredLimit& desired) {
+  if (desired.count && desired.count->bits_per_packet > 0)
+    return desired.count->bits_per_packet / kBitsPerByte;
+  return desired.evidence == nullptr ? 0 : measure_mean_size(*desired.evidence);
 }
 
-// A lease that is held comes first among equals, because a withdrawal and an order leave a gap.
-std::vector<DesiredLimits::iterator> rank_limits(const PlanInput& input, DesiredLimits& limits) {
-  std::vector<DesiredLimits::iterator> ranked;
-  for (auto limit = limits.begin(); limit != limits.end(); ++limit) ranked.push_back(limit);
-  std::ranges::stable_sort(ranked, {}, [&](const auto& limit) {
-    const auto& [key, desired] = *limit;
-    return std::tuple(!has_operator_choice(desired),
-                      std::floor(desired.legitimate_loss.value_or(1) / kLossResolution),
-                      !input.leases.has_held_lease(key), -get_matched_rate(desired).pps);
-  });
-  return ranked;
+std::vector<ExcessRule> list_excess_rules(const PlanInput& input, const DesiredLimits& limits) {
+  std::vector<ExcessRule> rules;
+  for (const auto& [key, desired] : limits) {
+    ExcessRule& rule = rules.emplace_back(
+        ExcessRule{.key = key,
+                   .own_pps = std::max(desired.get_peak_pps(), desired.flood_pps),
+                   .packet_size = estimate_packet_size(desired),
+                   .has_operator_choice = desired.is_manual || desired.has_operator_rate,
+                   .loss_rank = std::floor(desired.legitimate_loss.value_or(1) / kLossResolution)});
+    for (const auto& [lease_key, lease] : input.leases.find_link_leases(key.link)) {
+      if (lease_key.rule == key.rule && lease.is_held()) rule.held_lease = &lease;
+    }
+    if (rule.own_pps == 0 && !desired.count) rule.own_pps = get_passed_pps(desired.limit);
+    if (desired.flood_pps > 0 && has_transit(input.streams, key.link, desired.limit.placement()))
+      rule.transit_pps = std::exchange(rule.own_pps, desired.flood_pps) - desired.flood_pps;
+  }
+  std::ranges::stable_sort(rules, {}, &ExcessRule::get_rank);
+  return rules;
 }
 
 // The rule will not drop its part, because its member declines it or does not answer.
@@ -55,12 +72,20 @@ bool is_unavailable(const PlanInput& input, const LimitKey& key, const DesiredLi
   return desired.evidence == nullptr;
 }
 
+// Raises the rate of a rule that would drop `dropped_pps`, if fewer suffice. Returns its drops.
+double reduce_drops(DesiredLimit& desired, double dropped_pps, double needed_pps) {
+  if (dropped_pps <= needed_pps) return dropped_pps;
+  desired.limit.set_rate_pps(desired.limit.rate_pps() + std::floor(dropped_pps - needed_pps));
+  if (desired.legitimate_loss) *desired.legitimate_loss *= needed_pps / dropped_pps;
+  return needed_pps;
+}
+
 }  // namespace
 
 TrafficRate measure_scrubber_load(const PlanInput& input, const LimitPlan& plan) {
   TrafficRate load = input.capacity.background;
-  for (const DesiredLimit& desired : plan.limits | std::views::values)
-    load += get_matched_rate(desired);
+  for (const ExcessRule& rule : list_excess_rules(input, plan.limits))
+    load += rule.get_rate(rule.own_pps);
   const SampleStream& stream = *input.streams.front();
   for (const ConfirmedEntry& entry : stream.found.entries) {
     if (entry.key.kind == EntryKind::kAdjacent) continue;
@@ -119,30 +144,34 @@ void limit_only_excess(const PlanInput& input, LimitPlan& plan) {
   TrafficRate excess{load.pps - kSaturatedFraction * capacity.pps,
                      load.line_bps - kSaturatedFraction * capacity.line_bps};
   std::set<DirectedLink> scrubbed_links;
-  for (const DesiredLimits::iterator& limit : rank_limits(input, plan.limits)) {
-    auto& [key, desired] = *limit;
-    const TrafficRate matched = get_matched_rate(desired);
-    const double packet_bits = matched.line_bps / std::max(matched.pps, kMinFloodPps);
-    const double needed_pps = std::max(excess.pps, excess.line_bps / std::max(1.0, packet_bits));
-    const double max_dropped_pps = std::max(0.0, matched.pps - get_passed_pps(desired.limit));
-    double dropped_pps = max_dropped_pps;
-    if (!has_operator_choice(desired)) {
+  std::map<TrafficFilter, double> upstream_drops_pps;
+  bool awaits_rule = false;
+  for (const ExcessRule& rule : list_excess_rules(input, plan.limits)) {
+    DesiredLimit& desired = plan.limits.at(rule.key);
+    double transit_pps = rule.transit_pps;
+    for (const auto& [filter, pps] : upstream_drops_pps) {
+      if (intersects(filter, rule.key.rule)) transit_pps = std::max(0.0, transit_pps - pps);
+    }
+    const double needed_pps = std::max(excess.pps, excess.line_bps / rule.get_rate(1).line_bps);
+    // A lease stays until the load is known, and until the rules that replace it are in force.
+    const bool is_kept = rule.held_lease != nullptr &&
+                         (!desired.count || input.streams.front()->found.entries.empty() ||
+                          (needed_pps <= 0 && awaits_rule));
+    if (is_kept && !rule.has_operator_choice) desired.limit = rule.held_lease->requested;
+    double dropped_pps = std::max(0.0, rule.own_pps + transit_pps - get_passed_pps(desired.limit));
+    if (!is_kept && !rule.has_operator_choice) {
       if (needed_pps <= 0) {
-        scrubbed_links.insert(key.link);
-        plan.limits.erase(limit);
+        scrubbed_links.insert(rule.key.link);
+        plan.limits.erase(rule.key);
         continue;
       }
-      dropped_pps = std::min(needed_pps, max_dropped_pps);
-      desired.limit.set_rate_pps(desired.limit.rate_pps() +
-                                 std::floor(max_dropped_pps - dropped_pps));
-      if (desired.legitimate_loss && max_dropped_pps > 0)
-        *desired.legitimate_loss *= dropped_pps / max_dropped_pps;
+      dropped_pps = reduce_drops(desired, dropped_pps, needed_pps);
     }
-    if (is_unavailable(input, key, desired)) continue;
+    if (is_unavailable(input, rule.key, desired)) continue;
+    awaits_rule |= input.leases.find_enforced_lease(rule.key) == nullptr;
+    upstream_drops_pps[rule.key.rule] += dropped_pps;
     // Rounding must not leave a remainder for the next rule.
-    excess = dropped_pps >= needed_pps
-                 ? TrafficRate{}
-                 : excess + TrafficRate{-dropped_pps, -dropped_pps * packet_bits};
+    excess = dropped_pps >= needed_pps ? TrafficRate{} : excess + rule.get_rate(-dropped_pps);
   }
   for (const LimitKey& key : plan.limits | std::views::keys) scrubbed_links.erase(key.link);
   for (const DirectedLink& link : scrubbed_links)

@@ -15,12 +15,6 @@ bool has_own_count(const ConfirmedEntry& entry) {
   return entry.key.kind != EntryKind::kAdjacent && entry.key.link.direction == wire::DIRECTION_IN;
 }
 
-double measure_mean_size(const SampleSet& set) {
-  double size = 0;
-  for (const Sample& sample : set.samples) size += sample.input.get_packet_size();
-  return size / std::max<double>(1, set.samples.size());
-}
-
 // Returns the group's rate on each link, and the mean size of its packets.
 std::pair<std::map<DirectedLink, double>, double> measure_link_rates(const PlanInput& input,
                                                                      const SampleStream& stream,
@@ -154,6 +148,12 @@ void measure_unlimited_traffic(const PlanInput& input, VictimLoad& load) {
 }
 
 }  // namespace
+
+double measure_mean_size(const SampleSet& set) {
+  double size = 0;
+  for (const Sample& sample : set.samples) size += sample.input.get_packet_size();
+  return size / std::max<double>(1, set.samples.size());
+}
 
 VictimLoad measure_victim_load(const PlanInput& input) {
   VictimLoad load;

@@ -18,4 +18,6 @@ std::optional<double> find_budget_fraction(const PlanInput& input, const SampleS
 // Returns the rate of one group of `entry` at the victim.
 TrafficRate get_delivered_rate(const ConfirmedEntry& entry, size_t group_index);
 
+double measure_mean_size(const SampleSet& set);  // Of the IP packets, in bytes. 0 for none.
+
 }  // namespace bifrost

@@ -77,6 +77,43 @@ TEST_F(ScrubbingTest, HeldRuleKeepsTheExcess) {
   EXPECT_NEAR(get_passed_pps().second, 20'000, 2);
 }
 
+TEST_F(ScrubbingTest, HeldRuleStaysUntilTheEntriesAreKnown) {
+  set_usable_pps(81'000);
+  add_lease(get_key(kOtherEdge), 20'000);
+  stream_.found.entries.clear();
+  EXPECT_EQ(get_passed_pps().second, 20'000);
+}
+
+TEST_F(ScrubbingTest, HeldRuleStaysUntilALessHarmfulOneIsInForce) {
+  set_usable_pps(81'000);
+  add_lease(get_key(kOtherEdge), 20'000);
+  const auto has_both_limits = [&] {
+    LimitPlan plan = get_plan();
+    plan.limits.at(get_key(kOtherEdge)).legitimate_loss = 0.5;
+    limit_only_excess(get_input(), plan);
+    return plan.limits.size() == 2;
+  };
+  EXPECT_TRUE(has_both_limits());
+  add_lease(get_key(kEdge), 50'000);
+  EXPECT_FALSE(has_both_limits());
+}
+
+// The first link's count includes the 30,000 pps that entered at the second.
+TEST_F(ScrubbingTest, TransitCountsOnceAndIsLimitedAtItsEntryFirst) {
+  for (const double usable_pps : {51'000, 21'000}) {
+    set_usable_pps(usable_pps);
+    LimitPlan plan = get_plan();
+    DesiredLimit& downstream = plan.limits.at(get_key(kEdge));
+    downstream.limit.set_placement(wire::PLACEMENT_FALLBACK);
+    downstream.flood_pps = 30'000;
+    EXPECT_EQ(measure_scrubber_load(get_input(), plan).pps, 61'000);
+    limit_only_excess(get_input(), plan);
+    const LimitKey last = get_key(usable_pps > 31'000 ? kOtherEdge : kEdge);
+    EXPECT_EQ(plan.limits.size(), usable_pps > 31'000 ? 1 : 2);
+    EXPECT_NEAR(plan.limits.at(last).limit.rate_pps(), 20'000, 2);
+  }
+}
+
 TEST_F(ScrubbingTest, OperatorsRateStaysAndLowersTheExcess) {
   set_usable_pps(70'000);
   add_override(kOtherEdge, LinkOverride::MODE_PINNED).set_rate_pps(5000);
