@@ -8,6 +8,8 @@ API_URL = "http://127.0.0.1:7480"
 class RouterAlliance:
     """`asns` maps the members' names to their ASNs. `names` are those of all namespaces."""
 
+    manager_settings = 'verdict_policy = "strict"\n'
+
     def __init__(self, create_namespace, directory, asns, names):
         self.directory = directory
         self.asns = asns
@@ -40,7 +42,7 @@ class RouterAlliance:
         for name in self.asns:
             self.run_command(f"roster install roster.toml --trust alliance.toml -d {name}")
             manager_file = self.directory / name / "manager.toml"
-            manager_file.write_text('verdict_policy = "strict"\n' + manager_file.read_text())
+            manager_file.write_text(self.manager_settings + manager_file.read_text())
             for role in ("probe", "enforcer", "manager"):
                 for config in (self.directory / name).glob(f"{role}*.toml"):
                     command = [BIN_DIRECTORY / "bifrost", role, "--config", config]
