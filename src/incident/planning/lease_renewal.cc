@@ -246,7 +246,11 @@ std::optional<DesiredLimit> keep_limit(const PlanInput& input, const Verdicts& v
                              (!assessment && is_replaced_by_vector_rules(input, key)))) {
     return std::nullopt;
   }
-  if (flood_time <= input.now - kLimitHoldTime && !is_ordered(input, mode, desired, lease))
+  // An approval creates a new rule, which needs as recent a flood as any other.
+  const Duration hold_time = lease.status->state() == wire::LEASE_STATE_AWAITING_APPROVAL
+                                 ? kMaxFloodSampleAge
+                                 : kLimitHoldTime;
+  if (flood_time <= input.now - hold_time && !is_ordered(input, mode, desired, lease))
     return std::nullopt;
   return desired;
 }

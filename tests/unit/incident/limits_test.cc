@@ -258,5 +258,19 @@ TEST_F(IncidentTest, EarlierFloodOnNeighborHostDoesNotRaiseCeiling) {
   expect_limits_throughout({"d-edge"}, 10s);
 }
 
+// L2: an approval would limit a link that has had no flood for 60 s.
+TEST_F(IncidentTest, LeaseStopsAwaitingApprovalWithinAMinuteOfItsFlood) {
+  policies_['c'].defaults.mode = wire::POLICY_MODE_MANUAL;
+  start_alliance();
+  Flow& flood = add_flow(kFromC, 2000);
+  open_incident();
+  run_for(5s);
+  flood.pps = 0;
+  run_for(50s);
+  EXPECT_EQ(get_manager('c').get_orders().list_leases().size(), 1);
+  run_for(9s);
+  EXPECT_THAT(get_manager('c').get_orders().list_leases(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace bifrost
