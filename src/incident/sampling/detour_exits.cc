@@ -10,19 +10,31 @@ namespace {
 
 using ExitSamples = std::map<DirectedLink, std::vector<uint32_t>>;
 
-ExitSamples list_exit_samples(const RoundResult& round) {
+// Returns, by sample, whether it passed `port` on its way to another member.
+std::vector<bool> list_ixp_crossings(const EvidenceWindow::Round& round, const DirectedLink& port) {
+  std::vector<bool> has_crossed(round.result->get_sample_count());
+  const auto peers = round.ixp_peers.find(port);
+  if (peers == round.ixp_peers.end()) return has_crossed;
+  for (const uint32_t sample : peers->second | std::views::values | std::views::join)
+    has_crossed[sample] = true;
+  return has_crossed;
+}
+
+ExitSamples list_exit_samples(const EvidenceWindow::Round& round) {
   ExitSamples exits;
-  for (const auto& [asn, member] : round.get_members()) {
+  for (const auto& [asn, member] : round.result->get_members()) {
     if (!member.has_unprobed_edge_links) continue;
     auto links = member.links | std::views::filter([](const LinkObservation& link) {
                    return link.is_edge() && !link.is_inbound();
                  });
     for (const LinkObservation& link : links) {
+      const std::vector<bool> has_crossed = list_ixp_crossings(round, link.link);
       for (const uint32_t sample : link.matched_samples) {
+        if (has_crossed[sample]) continue;
         const auto is_other_exit = [&](const LinkObservation& other) {
           return &other != &link && std::ranges::binary_search(other.matched_samples, sample);
         };
-        if (asn != round.get_origin() || std::ranges::any_of(links, is_other_exit))
+        if (asn != round.result->get_origin() || std::ranges::any_of(links, is_other_exit))
           exits[link.link].push_back(sample);
       }
     }
@@ -36,7 +48,7 @@ DetourExits find_detour_exits(const EvidenceWindow& window) {
   DetourExits detours;
   std::map<DirectedLink, double> sample_counts;
   for (const EvidenceWindow::Round& round : window.get_rounds()) {
-    const ExitSamples exits = list_exit_samples(*round.result);
+    const ExitSamples exits = list_exit_samples(round);
     for (const auto& [key, attribution] : round.attributions) {
       if (key.kind != EntryKind::kIngress || key.link.direction != wire::DIRECTION_IN) continue;
       sample_counts[key.link] += static_cast<double>(attribution.samples.size());

@@ -11,6 +11,7 @@ namespace bifrost {
 using DetourExits = std::map<DirectedLink, std::map<DirectedLink, double>>;
 
 // An exit is an outbound edge link, other than the delivery, of a member with unprobed edge links.
+// An IXP port is no exit for the packets that another member receives.
 DetourExits find_detour_exits(const EvidenceWindow& window);
 
 }  // namespace bifrost
