@@ -33,6 +33,7 @@ class WaveScheduler {
       }
     }
     scenario_["warm_up_s"] = kWarmUpSeconds;
+    scenario_["verdict_policy"] = "gated";
     // The outcome of the last connections is known when their timeout has passed.
     scenario_["duration_s"] = get_start_s(options_.wave_count) + lab::kConnectTimeoutSeconds;
   }

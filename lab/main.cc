@@ -122,9 +122,13 @@ void add_generate_command(CLI::App& app, GeneratorOptions& options) {
   add_number("--failed-manager-fraction", options.failed_manager_fraction, 0, 1,
              "Managers that are killed or paused permanently at the first alert");
   command.add_flag("--varied", options.is_varied, "Add rare members, floods and fault timings");
-  set_command_action(command, [&options] {
-    return generate_scenario(options).map(
-        [](const Json& scenario) { fmt::print("{}", format_scenario(scenario)); });
+  const CLI::Option* gated =
+      command.add_flag("--gated")->description("Use the gate, not the strict policy");
+  set_command_action(command, [&options, gated] {
+    return generate_scenario(options).map([gated](Json scenario) {
+      if (*gated) scenario["verdict_policy"] = "gated";
+      fmt::print("{}", format_scenario(scenario));
+    });
   });
 }
 

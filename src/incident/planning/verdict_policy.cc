@@ -3,6 +3,24 @@
 #include "incident/planning/victim_load.h"
 
 namespace bifrost {
+namespace {
+
+// True if the victim still answers about as much of the group on `link` as that link used to carry,
+// but ignores more than the ceiling. That is a flood, or a crowd that the victim cannot serve.
+bool has_unanswered_surplus(const PlanInput& input, const DirectedLink& link, size_t group_index) {
+  constexpr double kMinAnsweredPeakFraction = 0.7;
+  const SampleStream& stream = *input.streams.front();
+  const auto ceiling_pps = input.counts.find_ceiling(link, stream.found_groups[group_index].filter);
+  const auto entry =
+      std::ranges::lower_bound(stream.found.entries, EntryKey{link}, {}, &ConfirmedEntry::key);
+  if (!ceiling_pps || entry == stream.found.entries.end() || entry->key.link != link) return false;
+  const LinkTraffic& traffic = entry->traffic[group_index];
+  const double answered_pps = traffic.answered_pps + traffic.proven_pps;
+  return answered_pps > kMinAnsweredPeakFraction * get_earlier_peak_pps(ceiling_pps) &&
+         traffic.delivered_pps - traffic.answered_pps > std::max(*ceiling_pps, answered_pps);
+}
+
+}  // namespace
 
 LimitDecision apply_verdict_policy(const PlanInput& input, const SampleStream& stream,
                                    const TrafficGroup& group, const DirectedLink& link,
@@ -12,11 +30,13 @@ LimitDecision apply_verdict_policy(const PlanInput& input, const SampleStream& s
   // Only the victim's own samples show its load, and the other streams adopt its rate tests.
   const std::vector<TrafficGroup>& own_groups = input.streams.front()->found_groups;
   const auto own = std::ranges::find(own_groups, group.filter, &TrafficGroup::filter);
+  const bool is_gated = input.settings.verdict_policy == wire::VERDICT_POLICY_GATED;
   const bool may_be_crowd =
-      own != own_groups.end() && own->may_be_crowd && stream.source != SampleSource::kHistory;
-  const bool is_spared = input.settings.verdict_policy == wire::VERDICT_POLICY_GATED &&
-                         (is_within_budget(find_budget_fraction(input, stream, group)) ||
-                          input.load.crowded_links.contains({link, group.filter}));
+      own != own_groups.end() && own->may_be_crowd && stream.source != SampleSource::kHistory &&
+      !(is_gated && has_unanswered_surplus(input, link, own - own_groups.begin()));
+  const bool is_spared =
+      is_gated && (is_within_budget(find_budget_fraction(input, stream, group)) ||
+                   input.load.crowded_links.contains({link, group.filter}));
   if (may_be_crowd && is_spared) {
     decision.verdict = wire::VERDICT_LEGITIMATE;
     decision.reason = wire::VERDICT_REASON_OUTSIDE_SIGNATURE;

@@ -1,3 +1,4 @@
+#include "incident/planning/rate_allocation.h"
 #include "planning_fixture.h"
 
 namespace bifrost {
@@ -100,6 +101,18 @@ TEST_F(CapacityTest, SynClassIsAtMostTwiceTheAnswers) {
   capacity_.peak_syn_answer_pps = 1000;
   EXPECT_EQ(bound_syn_class({.answered_pps = 8000}, capacity_).answered_pps, 2000);
   EXPECT_EQ(bound_syn_class({.answered_pps = 1000}, capacity_).answered_pps, 1000);
+}
+
+TEST_F(CapacityTest, VerifiedSourcesComeOffTheSynCapacity) {
+  TrafficGroup& group = stream_.groups[add_plain_group(2000)];
+  group.uses_handshakes = true;
+  group.usual_client_pps = 700;
+  figures_ = {.flood_pps = 20'000, .answered_pps = 10'000};
+  const auto get_answered_pps = [&](const RuleLayers& layers) {
+    return get_rule_figures(get_input(), kEdge, group, layers, {}).answered_pps;
+  };
+  EXPECT_EQ(get_answered_pps({}), 10'000);
+  EXPECT_EQ(get_answered_pps({.has_verified_class = true}), 9200);
 }
 
 TEST_F(CapacityTest, SmallSignatureDoesNotExemptTheRestOfAnOverload) {

@@ -146,6 +146,17 @@ TEST_F(CrowdBesideSignatureTest, GateProposesARuleWithoutAKnownCapacity) {
   EXPECT_EQ(plan.proposals.at(kKey).reason(), wire::PROPOSAL_REASON_POSSIBLE_CROWD);
 }
 
+TEST_F(CrowdBesideSignatureTest, GateLimitsASurplusThatTheVictimDoesNotAnswer) {
+  settings_.verdict_policy = wire::VERDICT_POLICY_GATED;
+  double& answered_pps = stream_.found.entries[0].traffic[1].answered_pps;
+  answered_pps = 9000;
+  EXPECT_FALSE(plan_round().limits.contains(kKey));
+  answered_pps = 1000;
+  EXPECT_TRUE(get_plan().limits.contains(kKey));
+  settings_.verdict_policy = wire::VERDICT_POLICY_STRICT;
+  EXPECT_FALSE(get_plan().limits.contains(kKey));
+}
+
 // Half of the clients' handshakes fail, while a flood with a signature fills the victim's link.
 class LostAckTest : public CrowdTest {
  protected:

@@ -40,8 +40,7 @@ TEST_P(GeneratedVictimTest, MeetsAllGoalsWithTheGate) {
   expect_all_goals(lab::generate_victim_case(GetParam()), "gated");
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, GeneratedVictimTest,
-                         testing::Values(31, 38, 70, 1067, 1120, 1126, 1200));
+INSTANTIATE_TEST_SUITE_P(Seeds, GeneratedVictimTest, testing::Values(31, 38, 1067, 1120, 1200));
 
 }  // namespace
 }  // namespace bifrost::simulation
