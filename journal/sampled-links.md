@@ -14,10 +14,25 @@ IPFIX was rejected as "sFlow version 655884", and a member without probes had no
 | Send the link's headers through an alliance-wide round, as for links that hide an entry | Gives paths, and so reentries and IXP crossings. It costs a second request and a round at every member, and that stream has no handshakes, so its groups would not be the victim's. Not built |
 | **Return the headers with the answer, and look them up only at the victim's probes** | Chosen. One local lookup. The result is added to the victim's own stream as an ordinary entry, so verdicts, rules, proposals and renewals are unchanged. The rates travel in `flow_links`, which 3ceab89 ignores |
 
-The price is that a sampled entry has no path. A reentry on a sampled link is listed as an ingress, and a member's outbound entry stays
-beside it. A sampled IXP port is not named while another member's probe shows the flood leaving toward an IXP.
+The price is that a sampled entry has no path. A reentry on a sampled link is listed as an ingress. Two first guesses were wrong:
+
+- The member's outbound entry was to stay beside the sampled one. With one probe, on the victim's link, that limited all of the victim's clients and counted the flood twice.
+  `sampled_entries.cc` now removes the downstream limit while the sampled link's works.
+- A sampled IXP port was spared if the round's samples matched another member's outbound port. One round after that member's limits, they no longer
+  did, but the port's headers were still the flood's, and the whole port was limited. The members' peak counts now decide.
 
 Having the hosting member compare the order's samples with its own headers was dropped: the requester got them from that member, so the echo proves nothing.
+
+## Measurements
+
+At 1:2,000, from the first packet of a flood. The host was shared, with a load average of about 110 on 32 cores.
+
+| Setup | Named after |
+|---|---|
+| Simulated time, 1 Mpps of SYNs, an alert at the start | 0.25 s |
+| Namespaces, pmacct's sfprobe, the probe's detector, UDP reflection; three runs | 0.52 s each, polled every 0.1 s |
+
+The namespaces delivered only 0.53 to 0.77 Mpps, and the rates from pmacct's samples were 0.30 to 0.49 Mpps. Its capture probably dropped the rest.
 
 ## Where the collector runs
 

@@ -11,10 +11,15 @@ constexpr size_t kMaxSampledLinkCountPerMember = 4096;
 void add_link_interfaces(const TomlTable& table, const LinkId& link, FlowConfig& config) {
   const IpAddress address = table.get("exporter", parse_address);
   const std::vector<uint32_t> ifindexes = table.get_list("ifindexes", parse_ifindex);
+  if (address.bytes == IpAddress().bytes)
+    table.reject_value("exporter", "expected the source address of the router's datagrams");
   if (ifindexes.empty())
     table.reject_value("ifindexes", "list the interfaces of the link at its exporter");
   for (const uint32_t ifindex : ifindexes) {
     const LinkId& owner = config.exporters[address].links.try_emplace(ifindex, link).first->second;
+    if (config.exporters[address].ignored_ifindexes.contains(ifindex))
+      table.reject_value("ifindexes",
+                         fmt::format("ifIndex {} is also in ignored_ifindexes", ifindex));
     if (owner != link) {
       table.reject_value(
           "ifindexes", fmt::format("ifIndex {} of {} belongs to link {}", ifindex, address, owner));
@@ -39,6 +44,8 @@ void read_exporters(const TomlTable& flows, FlowConfig& config) {
 FlowConfig read_flow_config(const TomlTable& root, std::vector<Link>& links) {
   const TomlTable flows = root.get_table("flows");
   FlowConfig config{.listen = flows.get_list("listen", parse_endpoint)};
+  if (flows.contains("listen") && config.listen.empty())
+    flows.reject_value("listen", "expected at least one HOST:PORT");
   read_exporters(flows, config);
   if (root.contains("sflow")) {
     const TomlTable table = root.get_table("sflow");

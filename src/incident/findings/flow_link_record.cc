@@ -17,29 +17,35 @@ void FlowLinkRecord::inherit_findings(const wire::IncidentFindings& findings) {
 
 void FlowLinkRecord::record_outcome(const RoundOutcome& outcome, const CountFinder& find_count,
                                     double victim_pps) {
+  const auto get_pps = [&](const DirectedLink& link) {
+    return find_count(link).value_or(LinkCount{}).offered_pps;
+  };
+  double ixp_received_pps = 0;
   for (const auto& [asn, results] : outcome.flow_links) {
     for (const wire::FlowLinkResult& result : results) {
       const DirectedLink link{asn, LinkId{result.link()}};
       if (has_capacity_for(links_, link)) links_.try_emplace(link);
+      if (result.kind() == wire::LINK_KIND_IXP) ixp_received_pps += get_pps(link);
     }
   }
   // Only a round of the whole alliance has the counts of all entries.
   if (links_.empty() || !outcome.has_headers) return;
-  const auto get_pps = [&](const DirectedLink& link) {
-    return find_count(link).value_or(LinkCount{}).offered_pps;
-  };
   double entering_pps = 0;
+  double ixp_sent_pps = 0;
   for (const DirectedLink& link : links_ | std::views::keys) entering_pps += get_pps(link);
   for (const MemberObservation& member : outcome.result->get_members() | std::views::values) {
     for (const LinkObservation& link : member.links) {
       if (!link.has_transit() && link.kind != wire::LINK_KIND_SCRUBBER)
         entering_pps += get_pps(link.link);
+      if (link.kind == wire::LINK_KIND_IXP && !link.is_inbound())
+        ixp_sent_pps += get_pps(link.link);
     }
   }
+  entering_pps -= std::min(ixp_sent_pps, ixp_received_pps);  // It has entered elsewhere.
   for (auto& [link, rate] : links_) {
     const double pps = get_pps(link);
     if (pps == 0 || pps < rate.peak_pps / 2) continue;
-    rate = {std::max(rate.peak_pps, pps), pps / std::max(entering_pps, victim_pps)};
+    rate = {std::max(rate.peak_pps, pps), pps / std::max({entering_pps, victim_pps, pps})};
   }
 }
 

@@ -22,18 +22,20 @@ struct HeaderRange {
   size_t end = 0;
   double offered_pps = 0;
   bool is_synthetic = false;
-  bool may_be_transit = false;
 };
 
-// Headers show no path, so what another member sends to an IXP must not name a port there.
-bool has_ixp_sender(const RoundResult& round, Asn receiver) {
-  return std::ranges::any_of(round.get_members(), [&](const auto& element) {
-    return element.first != receiver &&
-           std::ranges::any_of(element.second.links, [](const LinkObservation& link) {
-             return link.kind == wire::LINK_KIND_IXP && !link.is_inbound() &&
-                    link.matched_samples.size() >= kMinGroupSampleCount;
-           });
-  });
+// Headers show no path, so what other members send to an IXP must not name a port there. Their
+// peaks count, because the port's headers and rate may precede those members' limits.
+bool may_be_ixp_transit(const RoundResult& round, Asn asn, const wire::FlowLinkResult& port) {
+  if (port.kind() != wire::LINK_KIND_IXP) return false;
+  double sent_pps = 0;
+  for (const auto& [sender, member] : round.get_members()) {
+    for (const LinkObservation& link : member.links) {
+      if (sender != asn && link.kind == wire::LINK_KIND_IXP && !link.is_inbound())
+        sent_pps += std::max(link.get_peak_pps(), link.get_offered_pps());
+    }
+  }
+  return sent_pps > port.rates(0).offered_pps() / 2;
 }
 
 // Keeps the victim's link with the most matches among those that confirm `range`.
@@ -72,6 +74,7 @@ struct HeaderConfirmer::Batch {
   // The member chooses the times, but a wider window or an older header would only add trials.
   void add_link(const RoundResult& round, Asn asn, const wire::FlowLinkResult& result,
                 size_t max_count) {
+    if (result.rates().empty() || may_be_ixp_transit(round, asn, result)) return;
     const SampleBatchView view = *SampleBatchView::create(result.headers());
     const size_t begin = headers.samples.size();
     for (size_t index = 0; index < std::min(view.size(), max_count); ++index) {
@@ -80,13 +83,12 @@ struct HeaderConfirmer::Batch {
           filter.destination.contains(sample.input.get_destination()))
         headers.add_sample(sample, {.ttl = uint8_t(result.ttls()[index])});
     }
-    if (headers.samples.size() == begin || result.rates().empty()) return;
+    if (headers.samples.size() == begin) return;
     ranges.push_back({{asn, LinkId{result.link()}},
                       begin,
                       headers.samples.size(),
                       result.rates(0).offered_pps(),
-                      result.is_synthetic(),
-                      result.kind() == wire::LINK_KIND_IXP && has_ixp_sender(round, asn)});
+                      result.is_synthetic()});
   }
 };
 
@@ -187,8 +189,7 @@ void HeaderConfirmer::finish_lookup(const Batch& batch) {
                               .is_synthetic = range.is_synthetic};
     std::vector<size_t> indexes(range.end - range.begin);
     std::iota(indexes.begin(), indexes.end(), range.begin);
-    if (lookup && !range.is_synthetic && !range.may_be_transit)
-      confirm_range(lookup, range, evidence, indexes);
+    if (lookup && !range.is_synthetic) confirm_range(lookup, range, evidence, indexes);
     // Nobody here can check another member's unconfirmed report.
     if (!evidence.lookup &&
         (range.link.asn != batch.local_asn || indexes.size() < kMinGroupSampleCount)) {

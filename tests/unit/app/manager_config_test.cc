@@ -68,6 +68,10 @@ TEST(ManagerConfigTest, MapsAnExportersInterfacesToLinks) {
       HasSubstr("ifIndex 5 of 192.0.2.1 belongs to link c"));
   EXPECT_THAT(get_error_message(link + "id = 'c'"), HasSubstr("list the interfaces"));
   EXPECT_THAT(get_error_message(link + "id = 'c'\nifindexes = 0"), HasSubstr("is not an ifIndex"));
+  EXPECT_THAT(get_error_message("[flows]\nlisten = []"), HasSubstr("at least one HOST:PORT"));
+  EXPECT_THAT(get_error_message(link + "id = 'c'\nifindexes = 5\n[[flows.exporters]]\naddress = "
+                                       "'192.0.2.1'\nignored_ifindexes = 5"),
+              HasSubstr("also in ignored_ifindexes"));
   EXPECT_THAT(get_error_message("exporter = '192.0.2.1'\nifindexes = 5"),
               HasSubstr("a probe or an exporter"));
 }
