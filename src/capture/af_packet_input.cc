@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
 #include <deque>
 #include <random>
 
@@ -69,8 +70,9 @@ class AfPacketInput final : public CaptureInput {
     uint64_t block_count = 0;
   };
   struct FrameCounts {
-    uint64_t read_count = 0;
-    uint64_t skipped_count = 0;
+    double read_count = 0;
+    double skipped_count = 0;
+    TimePoint time;
   };
 
   void drain_ring() {
@@ -110,8 +112,6 @@ class AfPacketInput final : public CaptureInput {
       if (!ring_->consume_block(dispatcher_)) {
         arrival_marks_ = {{now, passed_block_count_ + 1}};
         overload_detector_.record_empty_ring();
-        overload_counts_ = {};
-        ring_->take_consumed_count();
         if (ring_->is_empty()) drained_through_ = now;
         return true;
       }
@@ -140,14 +140,17 @@ class AfPacketInput final : public CaptureInput {
     }
   }
 
+  // Adjacent gaps merge into one with the largest fraction, and a single drain may skip nearly
+  // everything. The gap therefore has the mean fraction of about the last second.
   void report_skipped_blocks(TimePoint start, TimePoint end) {
+    auto& [read_count, skipped_count, time] = recent_counts_;
+    const double decay = std::exp(-std::max(0.0, to_seconds(end - std::exchange(time, end))));
+    read_count = decay * read_count + double(ring_->take_consumed_count());
+    skipped_count = decay * skipped_count + double(skipped_count_);
     if (skipped_count_ == 0) return;
-    skip_counter_.Increment(double(skipped_count_));
-    overload_counts_.read_count += ring_->take_consumed_count();
-    overload_counts_.skipped_count += std::exchange(skipped_count_, 0);
-    const auto [read_count, skipped_count] = overload_counts_;
-    dispatcher_.report_gap({wire::GAP_REASON_CAPTURE_DROPS, start, end,
-                            double(skipped_count) / double(skipped_count + read_count)});
+    skip_counter_.Increment(double(std::exchange(skipped_count_, 0)));
+    dispatcher_.report_gap(
+        {wire::GAP_REASON_CAPTURE_DROPS, start, end, skipped_count / (skipped_count + read_count)});
     record_warning(options_.interface_name + "overload",
                    fmt::format("input {}: packets arrive faster than they are read; raise "
                                "thread_count, or give the probe more CPU time",
@@ -193,8 +196,8 @@ class AfPacketInput final : public CaptureInput {
   bool has_logged_outage_ = false;
   OverloadDetector overload_detector_;
   std::minstd_rand random_{std::random_device()()};
-  uint64_t skipped_count_ = 0;   // In the current drain().
-  FrameCounts overload_counts_;  // Since the ring was last empty.
+  uint64_t skipped_count_ = 0;  // In the current drain().
+  FrameCounts recent_counts_;   // They decay with a time constant of 1 s.
   prometheus::Counter& drop_counter_;
   prometheus::Counter& skip_counter_;
 };

@@ -150,9 +150,8 @@ void ProbeConnections::start_call(const ProbedLink& target, uint64_t request_id,
                                   wire::Envelope& message, wire::Envelope::BodyCase response_type,
                                   Duration timeout, ResponseHandler on_done) {
   message.set_link(target.link.value == target.probe_name ? "" : target.link.value);
-  Call& call =
-      calls_.try_emplace(calls_.end(), request_id, target, response_type, std::move(on_done))
-          ->second;
+  Call& call = calls_.try_emplace(calls_.end(), request_id, target, response_type)->second;
+  call.on_done = std::move(on_done);
   if (!is_available(target) || !transport_.send(get_node(target.probe_name), message)) {
     return schedule_failure(request_id, call, 0s, ErrorCode::kUnavailable);
   }

@@ -59,6 +59,7 @@ class MultiLinkProbeTest : public testing::Test {
   // The source port is 1 + the index of the probe.
   std::vector<Sample> make_packets(size_t count, size_t probe_index = 0) {
     std::vector<Sample> samples;
+    samples.reserve(count);
     for (size_t index = 0; index < count; ++index) {
       samples.push_back({build_digest_input({.source = filter_.destination.address,
                                              .destination = filter_.destination.address,
