@@ -35,3 +35,16 @@ evidence, so without memory they would be withdrawn and ordered every few second
 
 Linux routers, kernel UDP clients at 100 requests a second, a flood of 3,000 pps, BIRD and FRR as reflectors, and an nftables scrubber.
 
+| Case | Result |
+|---|---|
+| Capacity 6,000 pps, for 100 s | No limit, no flood packet at the victim, and 0 of 8,000 requests lost. The redirect ended 64 to 72 s after the flood |
+| Capacity 4,500 pps, a second flood of 3,000 pps at an IXP port, then the manager killed and started | One rule. The scrubber got 4,020 to 4,070 pps of flood and 250 of clients after 6 s, with up to 5,650 before. 0 of 4,500 requests lost |
+
+That second case failed three times first.
+
+- The port's count includes the first flood, which enters elsewhere. The load read 9,400 pps for 6,250, and the scrubber got only 990.
+- The planner's rate for such a link is its current own fraction times its earlier peak. Each cut upstream raised it, and so the next cut, until both links were limited.
+  The stage now uses the link's samples, bounded from below by the counts.
+- A new driver had no count yet for an adopted limit, took it for unneeded, and withdrew it for 140 ms.
+
+A transit link that has a rule itself, and a reentry, can still be counted too high. That limits more than the excess, but never more than without a scrubber.

@@ -42,6 +42,27 @@ double estimate_packet_size(const DesiredLimit& desired) {
   return desired.evidence == nullptr ? 0 : measure_mean_size(*desired.evidence);
 }
 
+// For a link with transit. Its `flood_pps` is a current fraction of an earlier peak, and so rises
+// with each cut upstream. Without a rule on the link, its samples give the rate, and its count less
+// all that the other rules' links pass is a newer lower bound.
+double estimate_own_pps(const PlanInput& input, const DesiredLimits& limits, const LimitKey& key) {
+  const DesiredLimit& desired = limits.at(key);
+  if (!desired.count || desired.delivered_pps == 0 ||
+      input.leases.find_enforced_lease(key) != nullptr)
+    return desired.flood_pps;
+  double min_pps = desired.count->offered_pps;
+  for (const auto& [other, limit] : limits) {
+    if (other.link == key.link || !intersects(other.rule, key.rule)) continue;
+    const double offered_pps = limit.count ? limit.count->offered_pps : limit.flood_pps;
+    const TrackedLease* lease = input.leases.find_enforced_lease(other);
+    // A count may precede the latest cut.
+    const bool is_cut =
+        lease != nullptr && lease->state_time < desired.count->time - kMinComparableDuration;
+    min_pps -= is_cut ? std::min(offered_pps, lease->get_total_pps()) : offered_pps;
+  }
+  return std::max(min_pps, std::min(desired.flood_pps, desired.delivered_pps));
+}
+
 std::vector<ExcessRule> list_excess_rules(const PlanInput& input, const DesiredLimits& limits) {
   std::vector<ExcessRule> rules;
   for (const auto& [key, desired] : limits) {
@@ -55,8 +76,10 @@ std::vector<ExcessRule> list_excess_rules(const PlanInput& input, const DesiredL
       if (lease_key.rule == key.rule && lease.is_held()) rule.held_lease = &lease;
     }
     if (rule.own_pps == 0 && !desired.count) rule.own_pps = get_passed_pps(desired.limit);
-    if (desired.flood_pps > 0 && has_transit(input.streams, key.link, desired.limit.placement()))
-      rule.transit_pps = std::exchange(rule.own_pps, desired.flood_pps) - desired.flood_pps;
+    if (desired.flood_pps > 0 && has_transit(input.streams, key.link, desired.limit.placement())) {
+      const double own_pps = estimate_own_pps(input, limits, key);
+      rule.transit_pps = std::max(0.0, std::exchange(rule.own_pps, own_pps) - own_pps);
+    }
   }
   std::ranges::stable_sort(rules, {}, &ExcessRule::get_rank);
   return rules;

@@ -105,7 +105,7 @@ TEST_F(ScrubbingTest, TransitCountsOnceAndIsLimitedAtItsEntryFirst) {
     LimitPlan plan = get_plan();
     DesiredLimit& downstream = plan.limits.at(get_key(kEdge));
     downstream.limit.set_placement(wire::PLACEMENT_FALLBACK);
-    downstream.flood_pps = 30'000;
+    downstream.delivered_pps = 30'000;
     EXPECT_EQ(measure_scrubber_load(get_input(), plan).pps, 61'000);
     limit_only_excess(get_input(), plan);
     const LimitKey last = get_key(usable_pps > 31'000 ? kOtherEdge : kEdge);
