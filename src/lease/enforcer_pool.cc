@@ -78,18 +78,6 @@ bool EnforcerPool::is_required(const Enforcer& enforcer) const {
   });
 }
 
-bool EnforcerPool::holds_live_lease(const Enforcer& enforcer, const std::string& lease_id) const {
-  const auto entry = enforcer.leases.find(lease_id);
-  return entry != enforcer.leases.end() && is_live(entry->second.status.state()) &&
-         entry->second.expiry > loop_.now();
-}
-
-bool EnforcerPool::is_superseded(const LeaseCopy& copy) const {
-  if (!copy.has_link_moved) return false;
-  const auto successor = enforcers_.find(find_enforcer("", copy.lease.match.link.value));
-  return successor != enforcers_.end() && holds_live_lease(successor->second, copy.lease.id);
-}
-
 void EnforcerPool::begin_whole_table(Enforcer& enforcer, const wire::EnforcerStatus& status) {
   enforcer.view.is_connected = true;
   enforcer.has_sent_whole_table = true;
@@ -376,26 +364,6 @@ std::set<LinkId> EnforcerPool::list_links(const Enforcer& enforcer) const {
   return ids;
 }
 
-void EnforcerPool::add_final_drop_count(wire::LeaseStatus& status) const {
-  // The rule at a link's previous enforcer has another counter, and its own record.
-  const std::string& link = status.limit().link();
-  const std::string link_enforcer = link.empty() ? "" : find_enforcer("", link);
-  for (const auto& [name, enforcer] : enforcers_) {
-    if (link_enforcer.empty() || name == link_enforcer)
-      enforcer.final_drop_counts.update_status(status);
-  }
-}
-
-std::vector<std::string> EnforcerPool::list_lease_ids_with_final_count() const {
-  std::vector<std::string> lease_ids;
-  for (const auto& [name, enforcer] : enforcers_) {
-    for (const auto& [lease_id, count] : enforcer.final_drop_counts.get_counts()) {
-      if (count > 0) lease_ids.push_back(lease_id);
-    }
-  }
-  return lease_ids;
-}
-
 std::optional<PeerStatus> EnforcerPool::find_connection(const std::string& enforcer_name) const {
   const auto entry = enforcers_.find(enforcer_name);
   if (entry == enforcers_.end() || !entry->second.view.is_connected) return std::nullopt;
@@ -424,69 +392,6 @@ Result<> EnforcerPool::check_nonce(const std::string& enforcer_name, Asn request
   if (!peer) return make_disconnection_error(enforcer_name);
   if (enforcers_.at(enforcer_name).nonces->is_fresh(*peer, requester, nonce)) return {};
   return make_error(ErrorCode::kTimeout, "the nonce is invalid or has expired");
-}
-
-std::string EnforcerPool::find_enforcer(const std::string& lease_id,
-                                        const std::string& link) const {
-  std::string previous_holder;
-  for (const auto& [name, enforcer] : enforcers_) {
-    const auto copy = enforcer.leases.find(lease_id);
-    if (copy == enforcer.leases.end()) continue;
-    if (!copy->second.has_link_moved) return name;
-    if (copy->second.expiry > loop_.now()) previous_holder = name;
-  }
-  if (!previous_holder.empty()) return previous_holder;
-  const auto entry = std::ranges::find(links_, LinkId{link}, &Link::id);
-  return entry == links_.end() ? "" : entry->enforcer_name;
-}
-
-std::vector<std::string> EnforcerPool::list_previous_holders(const std::string& lease_id) const {
-  std::vector<std::string> names;
-  for (const auto& [name, enforcer] : enforcers_) {
-    if (holds_live_lease(enforcer, lease_id) && enforcer.leases.at(lease_id).has_link_moved) {
-      names.push_back(name);
-    }
-  }
-  return names;
-}
-
-std::optional<wire::LeaseStatus> EnforcerPool::find_live_lease(
-    const std::string& lease_id, const std::string& enforcer_name) const {
-  for (const auto& [name, enforcer] : enforcers_) {
-    if (!enforcer_name.empty() && name != enforcer_name) continue;
-    if (!holds_live_lease(enforcer, lease_id)) continue;
-    const LeaseCopy& copy = enforcer.leases.at(lease_id);
-    if (!enforcer_name.empty() || !is_superseded(copy)) return get_status(enforcer, copy);
-  }
-  return std::nullopt;
-}
-
-std::vector<wire::LeaseStatus> EnforcerPool::list_leases(const LeasePredicate& is_selected,
-                                                         const std::string& enforcer_name) const {
-  const TimePoint now = loop_.now();
-  std::vector<wire::LeaseStatus> leases;
-  for (const auto& [name, enforcer] : enforcers_) {
-    if (!enforcer_name.empty() && name != enforcer_name) continue;
-    for (const auto& [lease_id, copy] : enforcer.leases) {
-      if (enforcer_name.empty() && is_superseded(copy)) continue;
-      if (copy.expiry > now && is_selected(copy.lease, get_state(enforcer, copy))) {
-        leases.push_back(get_status(enforcer, copy));
-      }
-    }
-  }
-  return leases;
-}
-
-std::set<std::string_view> EnforcerPool::list_live_incident_ids(Asn requester) const {
-  std::set<std::string_view> ids;
-  for (const auto& [name, enforcer] : enforcers_) {
-    for (const auto& [lease_id, copy] : enforcer.leases) {
-      if (copy.lease.requester == requester && is_live(get_state(enforcer, copy))) {
-        ids.insert(copy.lease.incident_id);
-      }
-    }
-  }
-  return ids;
 }
 
 std::vector<EnforcerView> EnforcerPool::list_enforcers() const {
@@ -518,59 +423,6 @@ void EnforcerPool::add_rule_support(wire::EnforcementReport& report) const {
     support.set_features(view.get_assumed_features());
     support.set_is_router_wide(view.is_router_wide);
     if (&support != &entries[0]) support.add_links(link.id.value);
-  }
-}
-
-// A BGP announcement needs its enforcer's keepalives, whereas a confirmed rule lasts until its
-// expiry.
-wire::LeaseState EnforcerPool::get_state(const Enforcer& enforcer, const LeaseCopy& copy) const {
-  if (copy.status.state() != wire::LEASE_STATE_ANNOUNCED) return copy.status.state();
-  const std::optional<PeerStatus> peer = transport_.get_peer_status(enforcer.node);
-  const bool is_running = enforcer.view.is_connected && peer && peer->is_responsive &&
-                          !enforcer.channel->has_command_timeout();
-  return is_running ? wire::LEASE_STATE_ANNOUNCED : wire::LEASE_STATE_PENDING;
-}
-
-wire::LeaseStatus EnforcerPool::get_status(const Enforcer& enforcer, const LeaseCopy& copy) const {
-  wire::LeaseStatus status = copy.status;
-  status.set_state(get_state(enforcer, copy));
-  if (status.state() != copy.status.state()) {
-    status.set_detail(enforcer.view.is_connected ? "the enforcer does not respond"
-                                                 : "the enforcer is not connected");
-  }
-  if (is_live(status.state())) {
-    status.set_expires_in_ms(std::max<int64_t>(0, to_milliseconds(copy.expiry - loop_.now())));
-  }
-  return status;
-}
-
-PeerScope EnforcerPool::get_peer_scope(const std::string& lease_id) const {
-  const auto enforcer = enforcers_.find(find_enforcer(lease_id, ""));
-  if (enforcer == enforcers_.end()) return {};
-  const auto copy = enforcer->second.leases.find(lease_id);
-  return copy == enforcer->second.leases.end() ? PeerScope{} : copy->second.lease.peer_scope;
-}
-
-// A lease ends with the peers that it limited last.
-void EnforcerPool::name_peers(const Enforcer& enforcer, wire::LeaseStatus& status) const {
-  if (is_live(status.state())) {
-    const auto link = std::ranges::find(links_, LinkId{status.limit().link()}, &Link::id);
-    if (link != links_.end()) name_limited_peers(*link, status);
-  } else if (const auto copy = enforcer.leases.find(status.lease_id());
-             copy != enforcer.leases.end()) {
-    *status.mutable_peers() = copy->second.status.peers();
-    status.set_covers_whole_port(copy->second.status.covers_whole_port());
-  }
-  status.clear_peer_scope();
-}
-
-void EnforcerPool::add_affected_links(const Enforcer& enforcer, wire::LeaseStatus& status) const {
-  if (!enforcer.view.is_router_wide || !is_live(status.state())) return;
-  for (const Link& link : links_) {
-    if (link.enforcer_name == enforcer.node.name && link.id.value != status.limit().link() &&
-        decisions_.has_shared_rules(link.id, {status.limit().link()})) {
-      status.add_other_affected_links(link.id.value);
-    }
   }
 }
 

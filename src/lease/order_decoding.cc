@@ -4,6 +4,7 @@
 #include <set>
 
 #include "common/protocol_limits.h"
+#include "lease/lease_table.h"
 
 namespace bifrost {
 namespace {
