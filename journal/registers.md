@@ -108,6 +108,9 @@ four syncs, the event and the registers had a transaction each, and the reply wa
 | An alert is answered after 2.5 s, with the copies that it has | No disk delays its sender further |
 | A write waits up to 10 s for the local disk | Other replies wait for the audit record anyway, and were unconfirmed although the copies existed by then |
 
+With all four, in one run of `bifrost-bench congestion --cases slow_sync --networks 6 --incidents 12` on a shared host, the 12 alerts were answered after
+2.5 s, unconfirmed. The 12 closes were confirmed after 4.7 to 6.9 s: each waits for a running commit, its own, and the other replica's audit record.
+
 A WAL at the manager would save three more syncs. It was not chosen, because a copy of `events.sqlite` alone would again
 [lack the latest changes](bug-backup-omits-wal.md), and a reader beside the manager needs a shared memory file, which a full disk cannot create.
 `synchronous = NORMAL` saves one only with a persistent journal, and leaves a torn journal to a checksum of every 200th byte.

@@ -60,11 +60,12 @@ omission now ends only a count that is older than the samples.
 Take a flood that stops at time 0, a close at 25 s, and the same packets again at 45 s. In one world the sender paused, and the operator
 wants no new incident. In the other the flood ended, the operator closed a finished incident, and a new flood must be limited. Every packet
 and request is the same in both, so any rule gives both the same result. Only the operator knows which is meant, and `silence_s` states it.
-The default limits the flood.
+The default is a choice: it limits the flood, although it holds in the equally ambiguous first 10 s and in a later pause.
 
 ## A hidden close equals none
 
 Take a replica that reaches neither another manager nor an enforcer of its member. In one world they have confirmed a close, and in the other they
 crashed without one. It receives the same messages until an ingress rejects an order, and an incident without a flood sends none. It must accept
-an alert in the second world, and the incident's identifier is the right answer there, so it gives that answer in the first too. A fresh identifier for every such
-alert would break idempotence in the second. It can only say that the alert is unconfirmed. For the same reason it must accept the detector's alert.
+an alert in the second world, so it accepts it in the first too, and the detector's likewise. The identifier is a choice.
+It could answer with a provisional identifier that is merged later, but every alert during an outage would then change the identifier that its sender knows.
+It says instead that the alert is unconfirmed.

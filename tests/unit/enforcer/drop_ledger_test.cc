@@ -91,6 +91,18 @@ TEST_F(DropLedgerTest, SavedRulesetRevivesNoLiftedLease) {
   EXPECT_EQ(count_rules(), 0);
 }
 
+TEST_F(DropLedgerTest, SavedRulesetRevivesNoWithdrawnLeaseOfAnOpenIncident) {
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  const Rule saved = get_only_rule();
+  place_order(make_withdrawal(lease));
+  loop_.run_for(2s);
+  kill_enforcer();
+  router_.get_rules()[saved.match] = saved;
+  start_enforcer({});
+  EXPECT_EQ(count_rules(), 0);
+}
+
 TEST_F(DropLedgerTest, OldDiskDoesNotEndALeaseThatHasReturned) {
   start_member();
   place_order(make_withdrawal(place_order(make_order())));
