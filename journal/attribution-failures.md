@@ -106,6 +106,9 @@ Seven schedules still failed, all because one round mixed figures from different
 | `overrides` 850100143 | Another incident's rule hid an entry from the history | An unnamed link with a dropping rule gets its count |
 | `varied` 231106484, `irregular` 771300109 | Not traced: they vanished when the timings shifted | |
 
+On a new seed, `early` 311000026, uploads raised one entry to its current count beside a limited one whose mean was still diluted. It now gets the
+ratio of the counts too.
+
 All seven pass at six timings. Failed: using counts whenever they exceed the samples. A young flood does that on every link, and the probes
 answer at different instants, so two equal floods got 0.67 and 0.33. Preferring an estimated count to complete samples gave 0.60 for 0.67.
 

@@ -26,7 +26,7 @@ An error toward "return" is bounded. The other entry, or the outbound link, stil
 An error toward "entry" limits only what the customer sends to the victim's own addresses.
 
 The victim's replies to forged sources in its own prefix start on its link, so packets that may be such replies keep that entry.
-A flood of SYNs never is one.
+A flood of SYNs never is one. The two differ only in their mean TTLs (`ExchangedEntriesDifferOnlyInTheirMeanTtls`), by about one hop.
 
 A first attempt compared the TTLs too, and failed because the member refused the outbound order: every sample had an inbound match.
 The member now ignores an inbound match on the ordered customer link itself. That protects no transit, since such a packet entered at

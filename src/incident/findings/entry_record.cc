@@ -366,8 +366,9 @@ void EntryRecord::add_missing_rates(const SampleStream& stream, const RoundOutco
           link.direction == wire::DIRECTION_IN &&
           rates_.get_rate(link).pps < entry.sample_fraction * rates_.get_total_pps() / 2;
       if ((is_counted || is_uploaded) && is_named(entries_.at(link))) {
-        rates_.raise_packet_count(link, entry.confirmation.match_count, first_entry_fraction,
-                                  is_uploaded ? count->offered_pps : INFINITY);
+        rates_.raise_packet_count(
+            link, entry.confirmation.match_count, first_entry_fraction,
+            is_uploaded ? rates_.convert_count(count->offered_pps, find_count) : INFINITY);
       }
     } else if (is_counted || rates_.get_total_pps() > 0) {
       const double counted_pps = count ? rates_.convert_count(count->offered_pps, find_count) : 0;

@@ -56,19 +56,25 @@ double estimate_lease_drops(const TrackedLease& lease) {
   return std::max(0.0, lease.count->offered_pps - lease.status->limit().rate_pps());
 }
 
-// Returns `counted_pps`, the count of `filter` on `link`, without the transit of an outbound link.
+// Returns `counted_pps`, the count of `filter` on `link`, without its transit.
 double subtract_transit(const RateSources& sources, const DirectedLink& link,
                         const TrafficFilter& filter, double counted_pps) {
-  if (link.direction != wire::DIRECTION_OUT) return {counted_pps};
   const EvidenceWindow& window = sources.stream.window;
+  const bool has_transit = std::ranges::any_of(window.get_rounds(), [&](const auto& round) {
+    const LinkObservation* observation = round.result->find_link(link);
+    return observation != nullptr && observation->has_transit();
+  });
+  if (!has_transit) return counted_pps;
   double passed_pps = counted_pps;
   double transit_pps = 0;
-  // The samples lack what a rule drops, which is like what it passes.
+  // The samples lack what a rule drops, which is like what it passes. A port's rule spares the
+  // members.
   for (const auto& [key, lease] : sources.leases.find_link_leases(link)) {
     if (!intersects_as_wider(filter, key.rule)) continue;
     const double dropped_pps = std::min(passed_pps, estimate_lease_drops(lease));
     passed_pps -= dropped_pps;
-    transit_pps += dropped_pps * measure_transit_fraction(window, link, key.rule);
+    if (link.direction == wire::DIRECTION_OUT)
+      transit_pps += dropped_pps * measure_transit_fraction(window, link, key.rule);
   }
   transit_pps += passed_pps * measure_transit_fraction(window, link, filter);
   return std::max(0.0, counted_pps - transit_pps);

@@ -330,6 +330,10 @@ TEST_F(PathReconstructionTest, ExchangedEntriesDifferOnlyInTheirMeanTtls) {
     EXPECT_THAT(describe_answers(path), testing::HasSubstr("d-edge3"));
     EXPECT_EQ(describe_answers(path), describe_answers(twin));
   }
+  // A flood from an unprobed link that loops at a customer, and that customer's own packets.
+  unprobed_ends_ = {"a-edge@a"};
+  EXPECT_EQ(describe_answers({"a-edge", "a-victim", "a-victim", "a-victim"}),
+            describe_answers({"a-victim", "a-victim"}));
 }
 
 // The packets that a mirror drops without a sign equal packets that take an unprobed link.
