@@ -15,17 +15,18 @@ constexpr Duration kMaxRestoredExpiryError = 100ms;
 
 // Empty unless the enforcer's configuration lacks `link`. `status` has the whole table.
 std::string describe_missing_link(const Link& link, const wire::EnforcerStatus& status) {
-  const bool is_missing = link.is_scrubber()
-                              ? std::ranges::count(status.redirect_links(), link.id.value) == 0
-                              : status.has_links() && link.probe &&
-                                    std::ranges::count(status.links().ids(), link.id.value) == 0;
-  if (!is_missing) return "";
-  const char* setting = link.is_scrubber()        ? "redirects"
-                        : status.is_router_wide() ? "scopes"
-                                                  : "links";
-  return fmt::format("link {} cannot be {}; add it to dataplane.{} and {} the enforcer", link.id,
-                     link.is_scrubber() ? "redirected to" : "limited", setting,
-                     status.is_router_wide() || link.is_scrubber() ? "restart" : "reload");
+  if (link.is_scrubber()) {
+    if (std::ranges::count(status.redirect_links(), link.id.value) > 0) return "";
+    return fmt::format(
+        "link {} has no redirect; add it to dataplane.redirects of a FlowSpec enforcer, or give it "
+        "enforcer = \"\"",
+        link.id);
+  }
+  if (!status.has_links() || !link.probe ||
+      std::ranges::count(status.links().ids(), link.id.value) > 0)
+    return "";
+  return fmt::format("link {} cannot be limited; add it to dataplane.{} the enforcer", link.id,
+                     status.is_router_wide() ? "scopes and restart" : "links and reload");
 }
 
 }  // namespace

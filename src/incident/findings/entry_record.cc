@@ -215,6 +215,12 @@ void EntryRecord::record_peers(const CountFinder& find_count) {
 
 bool EntryRecord::record_plan(const std::string& incident_id, const LimitPlan& plan,
                               const LeaseSet& leases) {
+  for (const auto& [link, state] : plan.limit_states) {
+    if (state == wire::LIMIT_STATE_INEFFECTIVE && limit_states_[link] != state) {
+      spdlog::warn("incident {}: the flood still arrives despite the announced rule at {} link {}",
+                   incident_id, link.asn, link.id);
+    }
+  }
   limit_states_ = plan.limit_states;
   proposals_ = plan.proposals;
   flooded_links_.clear();
