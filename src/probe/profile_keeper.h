@@ -16,9 +16,6 @@ class ProfileKeeper {
   // Reads the stored profiles, which blocks. With a null `file_system`, nothing is stored.
   ProfileKeeper(EventLoop& loop, const CeilingKeeper& ceilings, SampleProvider& sampler,
                 std::shared_ptr<FileSystem> file_system);
-  ProfileKeeper(EventLoop& loop, const CeilingKeeper& ceilings, SampleProvider& sampler,
-                HandshakeMonitor& /*handshakes*/, std::shared_ptr<FileSystem> file_system)
-      : ProfileKeeper(loop, ceilings, sampler, std::move(file_system)) {}
 
   // Samples of the own prefixes exist from the first call onward.
   void set_own_prefixes(std::span<const Prefix> prefixes);

@@ -290,6 +290,15 @@ TEST_F(SampledLinkTest, LimitedSampledLinkNeedsNoFallback) {
   EXPECT_THAT(get_view().findings.boundaries(), IsEmpty());
 }
 
+TEST_F(SampledLinkTest, SampledIxpPortIsNotNamedForAnotherMembersFlood) {
+  add_sampled_link("d-edge");
+  opt_in('d');
+  ixp_ends_ = {"c-edge2@c", "d-edge@d"};
+  start_flood(kFromCViaD);
+  expect_limits_throughout({"c-edge"}, 30s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+}
+
 class MemberWithoutProbesTest : public SampledLinkTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(MemberWithoutProbesTest, GetsAnAlertASuspectAndARuleThatEndsWithTheFlood) {

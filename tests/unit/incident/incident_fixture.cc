@@ -104,6 +104,7 @@ std::vector<Link> IncidentTest::build_links(char member) const {
   }
   for (Link& link : links) {
     link.enforcer_name = "0";
+    if (ixp_ends_.contains(link.id.value + '@' + member)) link.kind = wire::LINK_KIND_IXP;
     link.is_sampled = sampled_ends_.contains(link.id.value + '@' + member);
     if (!unprobed_ends_.contains(link.id.value + '@' + member)) link.probe.emplace();
   }

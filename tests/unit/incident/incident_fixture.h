@@ -107,6 +107,7 @@ class IncidentTest : public testing::Test {
   IncidentTraffic traffic_{loop_};
   Names unprobed_ends_;
   Names sampled_ends_;
+  Names ixp_ends_;
   std::function<void(char member, int index)> on_manager_start_;  // Before Manager::start().
   bool has_second_victim_link_ = false;
   bool has_third_edge_at_d_ = false;
