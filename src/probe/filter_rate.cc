@@ -22,16 +22,20 @@ struct SliceSum {
   double variance = 0;
   Duration duration{};
   Duration backlog{};
+  Duration end_lag{};
   bool is_exact = true;
 
   void add_earlier_slice(const CountedSlice& slice) {
+    if (duration == 0s) end_lag = slice.end_lag;
     count += slice.count;
     variance += slice.count.packet_count * (slice.resolution - 1) + slice.count.field_variance;
     duration += slice.end - slice.start;
     backlog = slice.backlog;
     is_exact &= slice.is_exact;
   }
-  double get_arrival_seconds() const { return to_seconds(duration + backlog); }
+  double get_arrival_seconds() const {
+    return to_seconds(compute_arrival_time(duration, backlog, end_lag));
+  }
   // A shorter time has no more packets than the second that contains it.
   double get_min_peak_pps() const {
     return compute_min_count(count.packet_count, variance) /

@@ -17,6 +17,7 @@ struct CountedSlice {
   TrafficCount count;
   double resolution = 1;  // Of the sample behind `count`.
   bool is_exact = false;
+  Duration end_lag{};  // As in RateSlice.
 };
 
 class FilterRate {

@@ -57,8 +57,9 @@ struct Aggregate {
 
 // A backlog counts toward the time in which it arrived, and `min_duration` bounds a burst's rate.
 double get_arrival_seconds(std::span<const RateSlice> slices, Duration min_duration) {
-  return to_seconds(
-      std::max(slices.back().end - slices.front().start + slices.front().backlog, min_duration));
+  const Duration time = compute_arrival_time(slices.back().end - slices.front().start,
+                                             slices.front().backlog, slices.back().end_lag);
+  return to_seconds(std::max(time, min_duration));
 }
 
 TrafficRate measure_rate(std::span<const RateSlice> slices, const TrafficFilter& filter,

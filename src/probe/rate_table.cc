@@ -29,6 +29,7 @@ void RateTable::merge_oldest_second(TimePoint before) {
   if (last == slices_.end() || last->end > before) return;
   for (const RateSlice& slice : std::span(first + 1, last + 1)) {
     first->end = slice.end;
+    first->end_lag = slice.end_lag;
     first->sample.merge(slice.sample);
     first->is_complete &= slice.is_complete;
   }

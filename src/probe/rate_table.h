@@ -21,7 +21,14 @@ struct RateSlice {
   bool is_complete = true;           // It has neither a large gap nor a stall.
   Duration backlog{};                // Its packets may have arrived this long before `start`.
   RequestCounts max_request_counts;  // Not updated when slices merge.
+  Duration end_lag{};                // An overloaded input had not read this long before `end`.
 };
+
+// Returns the time in which the packets of consecutive slices arrived, given the first one's
+// `backlog` and the last one's `end_lag`. The lags are too coarse to shorten it by more than half.
+inline Duration compute_arrival_time(Duration duration, Duration backlog, Duration end_lag) {
+  return std::max(duration + backlog - end_lag, duration / 2);
+}
 
 class RateTable {
  public:

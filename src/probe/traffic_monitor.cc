@@ -23,8 +23,13 @@ constexpr double kTableScansPerSecond = 512;
 constexpr double kTableScanBurst = 2 * TrafficMonitor::kMaxWatchCount;
 
 CountedSlice estimate_slice(const RateSlice& slice, const TrafficFilter& filter) {
-  return {slice.start, slice.end, slice.backlog, slice.sample.count_packets(filter),
-          slice.sample.get_resolution()};
+  return {slice.start,
+          slice.end,
+          slice.backlog,
+          slice.sample.count_packets(filter),
+          slice.sample.get_resolution(),
+          false,
+          slice.end_lag};
 }
 
 // The sum over all links of the probe.
@@ -85,7 +90,8 @@ void TrafficMonitor::close_slice() {
       const RateSlice& slice = get_rate_table(direction).get_slices_since(slice_start).back();
       const bool is_exact = watch.start <= slice_start || !filter.pattern.is_empty();
       traffic.rate.add_slice(is_exact ? CountedSlice{std::max(slice_start, watch.start), now,
-                                                     slice.backlog, traffic.open_count, 1, true}
+                                                     slice.backlog, traffic.open_count, 1, true,
+                                                     slice.end_lag}
                                       : estimate_slice(slice, filter));
       traffic.open_count = {};
     }
@@ -134,10 +140,10 @@ void TrafficMonitor::add_table_slice(Direction direction, TimePoint now) {
   LinkTraffic& link = links_[direction];
   const Duration start_lag =
       std::exchange(link.input_lag, now - recorders_.get_drained_through(direction));
-  // An overloaded input keeps a steady lag, which adds no packets to a slice.
-  const bool is_overloaded = recorders_.get_lost_fraction(direction) > 0;
-  const Duration backlog = is_overloaded ? start_lag - link.input_lag : start_lag;
-  if (backlog > kMaxNegligibleLag) slice.backlog = backlog;
+  if (start_lag > kMaxNegligibleLag) slice.backlog = start_lag;
+  // An overloaded input never catches up, so its backlog alone would understate every rate.
+  if (recorders_.get_lost_fraction(direction) > 0 && link.input_lag > kMaxNegligibleLag)
+    slice.end_lag = link.input_lag;
   slice.is_complete = lost_s <= kMaxNegligibleLoss * duration_s &&
                       std::max(start_lag, link.input_lag) <= kMaxInputLag &&
                       now - slice_start_ <= kMaxLiveSliceDuration;

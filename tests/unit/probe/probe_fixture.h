@@ -101,7 +101,7 @@ class ProbeTest : public testing::Test {
          due_acks_.erase(due_acks_.begin())) {
       record_samples(due_acks_.begin()->second.first, due_acks_.begin()->second.second);
     }
-    sink_->mark_drained(loop_.now());
+    sink_->mark_drained(loop_.now() - input_lag_);
   }
 
   // Reports that the input has lost `factor` - 1 times the `recorded_pps` of each direction.
@@ -273,6 +273,7 @@ class ProbeTest : public testing::Test {
   std::unique_ptr<DigestStore> store_;
   std::optional<ProbeService> service_;
   PacketSink* sink_ = nullptr;
+  Duration input_lag_{};
   bool is_input_stalled_ = false;
   std::map<wire::Envelope::BodyCase, std::vector<wire::Envelope>> received_;
   const Flow syn_flow_{make_spec(kVictim)};

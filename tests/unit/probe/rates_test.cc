@@ -267,6 +267,14 @@ TEST_F(RatesTest, RequesterWithTooManyFiltersGetsBusyAndYieldsItsWatches) {
   EXPECT_TRUE(watch_rates(make_filter(kVictim)).is_exact());
 }
 
+TEST_F(RatesTest, SteadyLagOfAnOverloadedInputDoesNotLowerItsRates) {
+  input_lag_ = 400ms;
+  add_flow({make_spec(kVictim), 10'000});
+  watch_rates(make_filter(kVictim));
+  run_overloaded(3s, 10'000, 2);
+  EXPECT_NEAR(watch_rates(make_filter(kVictim)).offered_pps(), 20'000, 1000);
+}
+
 TEST_F(RatesTest, IncludesTheLostPacketsOfAnOverloadedInput) {
   add_flow({make_spec(kVictim), 15'000});
   add_flow({make_spec("198.18.0.2"), 5000});
