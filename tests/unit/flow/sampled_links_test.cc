@@ -294,9 +294,15 @@ TEST_F(SampledLinkTest, SampledIxpPortIsNotNamedForAnotherMembersFlood) {
   add_sampled_link("d-edge");
   opt_in('d');
   ixp_ends_ = {"c-edge2@c", "d-edge@d"};
-  start_flood(kFromCViaD);
+  policies_['b'].defaults.mode = wire::POLICY_MODE_MANUAL;
+  start_alliance();
+  add_flow(kFromCViaD, 3000);
+  // Once c-edge is limited, nearly all of the victim's samples are of this flood.
+  add_flow(kFromB, 6000);
+  open_incident();
+  run_for(3s);
   expect_limits_throughout({"c-edge"}, 30s);
-  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+  EXPECT_EQ(get_named_links(), (Names{"b-edge", "c-edge"}));
 }
 
 class MemberWithoutProbesTest : public SampledLinkTest, public testing::WithParamInterface<bool> {};
