@@ -15,12 +15,18 @@ constexpr int kLargeRoundCount = 3;
 constexpr Duration kMinUrgentInterval = 100ms;
 constexpr Duration kMaxUrgentInterval = 4s;
 constexpr int kMaxBackoffExponent = 16;
+constexpr int kFirstIntervalDivisor = 3;  // Leaves more than the 1 s that an outcome needs.
 
 }  // namespace
 
 TimePoint RoundSchedule::get_due_time(bool is_urgent, size_t member_count) const {
   if (!last_round_time_ || is_round_requested_) return TimePoint::min();
-  if (!is_urgent) return *last_round_time_ + std::clamp<Duration>(member_count * 100ms, 5s, 30s);
+  if (!is_urgent) {
+    const Duration interval = std::clamp<Duration>(member_count * 100ms, 5s, 30s);
+    const TimePoint check_time =
+        name_time_ ? *name_time_ + interval / kFirstIntervalDivisor : TimePoint::min();
+    return check_time > *last_round_time_ ? check_time : *last_round_time_ + interval;
+  }
   const Duration interval =
       from_seconds(to_seconds(kMinUrgentInterval) * std::pow(backoff_factor_, backoff_exponent_));
   // A round's cost and latency grow with the alliance, so short intervals would be no backoff.

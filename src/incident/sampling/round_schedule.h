@@ -29,6 +29,9 @@ class RoundSchedule {
   TimePoint get_last_round_time() const { return last_round_time_.value_or(TimePoint::min()); }
   // No round is due before `time`, unless one is requested.
   void defer_rounds(TimePoint time) { min_due_time_ = time; }
+  // Call when a round at `time` named an entry. A steady round then follows early, to show what
+  // the new limits pass and the handshakes that were still open.
+  void record_new_name(TimePoint time) { name_time_ = time; }
   void record_round(TimePoint start_time);
   // Call when a round named an entry or the flood at the victim grew.
   void reset_backoff() { backoff_exponent_ = 0; }
@@ -37,6 +40,7 @@ class RoundSchedule {
 
  private:
   std::optional<TimePoint> last_round_time_;
+  std::optional<TimePoint> name_time_;
   TimePoint min_due_time_ = TimePoint::min();
   double backoff_factor_ = kRoundBackoffFactor;
   int backoff_exponent_ = 0;

@@ -197,6 +197,7 @@ void RoundScheduler::record_round_start(SampleStream& stream) {
 
 void RoundScheduler::record_round_outcome(SampleStream& stream, const RoundOutcome& outcome,
                                           bool has_new_name) {
+  if (has_new_name && &stream == &streams_.own) stream.schedule.record_new_name(loop_.now());
   has_history_name_ |= has_new_name && &stream == &streams_.history;
   if (has_new_name && &stream == &streams_.own && !has_unexplained_flood_ &&
       outcome.unreached.empty()) {
