@@ -26,6 +26,20 @@ std::array<Prefix, 2> split_prefix(const Prefix& prefix) {
   return {Prefix{prefix.address, prefix.length + 1}, Prefix{upper_address, prefix.length + 1}};
 }
 
+// The link's rate is that of its highest second. A window that began before the flood has far more
+// clients than that second, and they would pass for a part of the flood.
+std::vector<Sample> select_peak_samples(const DesiredLimit& desired) {
+  constexpr size_t kMinPeakSampleCount = 1024;
+  const std::vector<Sample>& samples = desired.evidence->samples;
+  if (!desired.count) return samples;
+  const TimePoint end = desired.count->peak_time;
+  std::vector<Sample> selected;
+  std::ranges::copy_if(samples, std::back_inserter(selected), [&](const Sample& sample) {
+    return sample.time > end - 1s && sample.time <= end;
+  });
+  return selected.size() >= kMinPeakSampleCount ? selected : samples;
+}
+
 }  // namespace
 
 void AggregateScope::remove_unneeded_limits(DesiredLimits& limits, TimePoint now) {
@@ -273,7 +287,8 @@ std::optional<std::vector<Prefix>> AggregateScope::find_flooded_hosts(
                          ? desired.delivered_pps
                          : desired.flood_pps;
   if (desired.flood_pps <= desired.flood_threshold_pps) return std::nullopt;
-  const std::vector<Sample>& samples = desired.evidence->samples;
+  const std::vector<Sample> samples =
+      list_limited_parts(key).empty() ? select_peak_samples(desired) : desired.evidence->samples;
   TrafficByHost hosts;
   for (const Sample& sample : samples) {
     const Prefix* host = find_host(settings_.hosts, sample.input);
