@@ -45,4 +45,21 @@ bool shows_abandoned_syns(const PlanInput& input, const SampleStream& stream,
   return max_client_pps < offered_pps / 2;
 }
 
+bool fails_behind_other_rule(const PlanInput& input, const DirectedLink& link,
+                             const TrafficGroup& group, const LinkTraffic& traffic) {
+  constexpr uint32_t kMinIncompleteCount = 10;
+  constexpr double kMaxClientIncompleteFraction = 0.1;  // "Complete" in docs/promises.md.
+  if (!traffic.has_final_handshakes || traffic.incomplete_count < kMinIncompleteCount ||
+      traffic.incomplete_count <= kMaxClientIncompleteFraction * traffic.get_handshake_count() ||
+      traffic.offered_pps <= traffic.ceiling_pps.value_or(INFINITY) ||
+      !input.leases.find_link_leases(link).empty()) {
+    return false;
+  }
+  return std::ranges::any_of(input.counts.list_rules(), [&](const auto& element) {
+    const auto& [rule_link, rule] = element;
+    return rule_link == link && rule.vector == wire::VECTOR_TCP_SYN &&
+           rule.destination.overlaps(group.filter.destination);
+  });
+}
+
 }  // namespace bifrost

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "incident/planning/abandoned_syns.h"
 #include "incident/planning/fallbacks.h"
 #include "incident/planning/limit_overlaps.h"
 #include "incident/planning/link_overrides.h"
@@ -164,6 +165,10 @@ void assess_entry(const PlanInput& input, const LeaseIndex& lease_index, Verdict
         detour.reason == wire::VERDICT_REASON_HANDSHAKES_INCOMPLETE) {
       assessment.decision.verdict = detour.verdict;
       assessment.decision.reason = detour.reason;
+    }
+    if (fails_behind_other_rule(input, link, group, assessment.traffic)) {
+      assessment.decision.verdict = wire::VERDICT_FLOOD;
+      assessment.decision.reason = wire::VERDICT_REASON_HANDSHAKES_INCOMPLETE;
     }
     // Uploads do not show the clients that a rule must spare.
     assessment.decision.is_provisional |=

@@ -47,5 +47,27 @@ TEST_F(AbandonedSynTest, VictimWithoutSamplesShowsNothing) {
   EXPECT_FALSE(shows_flood(false));
 }
 
+TEST_F(AbandonedSynTest, FewerFailuresShowAFloodBehindAnotherIncidentsRule) {
+  LinkTraffic traffic{.complete_count = 300,
+                      .incomplete_count = 50,
+                      .offered_pps = 1500,
+                      .ceiling_pps = 120,
+                      .has_final_handshakes = true};
+  const auto is_flood = [&] {
+    return fails_behind_other_rule(get_input(), kEdge, {.filter = syns_}, traffic);
+  };
+  EXPECT_FALSE(is_flood());
+  wire::LeaseStatus& lease = *report_.add_leases();
+  lease.set_state(wire::LEASE_STATE_ACTIVE);
+  lease.mutable_limit()->set_link(kEdge.id.value);
+  *lease.mutable_limit()->mutable_filter() = to_wire(syns_);
+  EXPECT_TRUE(is_flood());
+  traffic.incomplete_count = 30;
+  EXPECT_FALSE(is_flood());
+  traffic.incomplete_count = 50;
+  traffic.offered_pps = 110;
+  EXPECT_FALSE(is_flood());
+}
+
 }  // namespace
 }  // namespace bifrost

@@ -116,7 +116,7 @@ PlanInput PlanningTest::get_input() {
       {.query_time = now_,
        .filters = std::make_shared<std::vector<TrafficFilter>>(filters.begin(), filters.end()),
        .result = result,
-       .reports = {{kMember, {}}}});
+       .reports = {{kMember, report_}}});
   stream_.found_groups = stream_.groups;
   return {settings_, streams_, counts_, leases_, figures_, now_, {}, capacity_, delivered_};
 }

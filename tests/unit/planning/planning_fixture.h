@@ -53,6 +53,7 @@ class PlanningTest : public testing::Test {
   FloodFigures figures_;
   VictimCapacity capacity_;
   TrafficRate delivered_;
+  wire::EnforcementReport report_;  // Of kMember, with the leases of other incidents.
 
  private:
   const std::array<SampleStream*, 1> streams_{&stream_};
