@@ -11,6 +11,7 @@ traced through its verdicts. Other listed seeds may have further causes.
 | `floods` 200104732, 240101825, `visibility` 240200463 | The flood predates the probes, so the link's ceiling suggests clients, and the rule passes the victim's capacity | The link had that many clients, whom the flood now crowds out of the samples |
 | `floods` 220106201, 240107761, 250102489, `visibility` 285, 230204979, `irregular` 300874, `degraded` 230508767 | The ceiling or the profile learned a flood before its alert | Legitimate traffic rose by as much |
 | `irregular` 250807467, 250810394 | The victim's probes lack the normal UDP of a link, and a flood stays within that link's ceiling | That normal traffic moves to a probed link of the victim |
+| `backlog` 210306555, 220301947, 230300124, 240302970, 250300239, 250302192, 250303186 | Only the second in which a router releases its backlog has 10 times the earlier peak | A mirror stalls while the same steady flood, which is in the band, goes on |
 | `default` 220901072, `focused` 201004191, 221006673 | Only a probe that stays partitioned has samples of an ended flood | There was no flood |
 | `backlog` 250312377 | A stalled router holds the whole flood while the clients of another link triple | The alert is for that rise |
 
@@ -18,16 +19,15 @@ traced through its verdicts. Other listed seeds may have further causes.
 
 | Seeds | Cause |
 |---|---|
-| Probably `degraded` 7600014, 200504882 | Two overlapping `slow` faults leave the victim's only manager no time at all |
-| `degraded` 58 | The entry is named at once, but the alert gets 503 while the disks are full, so the simulated operator does not see it |
+| `degraded` 7600014, 200504882 | Two overlapping `slow` faults leave the victim's only manager no time at all |
+| `degraded` 58, 850100033 | The entry is named at once, but the alert gets 503 while the disks are full, so the simulated operator does not see it |
 | `operator` 220400413 | The link's second lease awaits an approval that the schedule never gives |
 
 ## A fix may exist
 
 | Seeds | Cause | Attempt |
 |---|---|---|
-| `operator` 230405928, `clients` 240001376, 250000035, `backlog` 250300201, 250308568, `degraded` 230505516 | A class rule downstream passes an entry's clients and drops its flood, so its handshakes complete | Failed: naming a link above its ceiling and 4 times its clients, with 3 failed handshakes and few retransmissions, fixed 2 of the 6 seeds. It would also name a crowd that does not retransmit |
-| `early` 200603950 | The victim's link is unprobed, so its profile is partial, and ACKs get no rate test after an alert without a vector | None |
+| `operator` 230405928, `clients` 240001376, `backlog` 250300201, 250308568 | A class rule downstream passes an entry's clients and drops its flood, so its handshakes complete | [The test for abandoned SYNs](progress-failures.md#the-remaining-61) needs the flood to be most of the link's SYNs, and the rule to precede the victim's probe |
 | `floods` 230103120 | An outbound plain rule of 10 pps starves the clients, whose retransmissions renew the rule upstream | None |
 | `restart` 240706121 | A wiped probe makes normal ACKs a signature, which turns the rate test off | None |
 | `degraded` 250501861 | The backlog of the victim's mirror doubles its sampled rate, which turns the rate test on for a crowd | None |
@@ -36,5 +36,3 @@ traced through its verdicts. Other listed seeds may have further causes.
 | `varied` 251113102 | An ended flood of one packet is a signature that too few buckets confirm, and turns the rate test off. It came with the signatures for copies | None |
 | `varied` 231102098 | An ACK flood stays `outside_signature` for 60 s beside repeated SYNs. Probably, as it was not traced: with few handshakes and no SYN in the profile, `estimate_client_growth` is large although none completes | None |
 | `varied` 152, 241106043, 241110906 | An ended flood of copies is a signature, and delays the rate test of the next flood | [The test of 1.5 s](bug-window-mean-hides-short-flood.md) shortens the delay only above 4 ceilings |
-| `degraded` 230501526, `focused` 251012281 | The flood ended behind a limit while the victim's managers were away, and the victim's history has too few of its samples | None |
-| `floods` 250103797 | One step of the history is too short to show that a pulse's answers are hidden | None |

@@ -43,9 +43,14 @@ was added for this. The last column has the listed seeds that pass with that cor
 | The history is judged like the present | Hidden answers needed 2 s between rounds, and an interval has one round | The time between its samples counts | `floods` 250103797 |
 | Only SYNs explain a rise of ACKs | A partial view exempted ACKs even without SYNs | It exempts them only while SYNs arrive | `early` 200603950 |
 | A round shows the clients that pass a limit | 512 samples had under 16 of a link's 13 pps, so the clients' count renewed the rule | The next round is large | `floods` 230107145 |
+| A new limit is checked | The next round came 5 s after a name, and a rule that awaited its handshakes passed a ceiling until then | One round follows after a third of that interval | `irregular` 200800088, `varied` 241106043 |
+| The margin of 20% failed handshakes assumes a fair sample | Behind another incident's class rule 14% failed, at 3 to 12 ceilings | There, over 10% suffice above the ceiling | `overrides` 850100033, 850100307 |
 
 An earlier attempt at the third row named a link above 4 times its clients with 3 failed handshakes. It fixed 2 of 6 seeds, and would have
 named a crowd that needs no retransmission. The present test subtracts what reaches the victim, twice, because an earlier rule may hide first SYNs.
+
+The early round shifted a unit test's flood against the rounds, and exposed a fault in aggregates: the window's earlier clients were a quarter of the samples, so no 7 hosts
+seemed to carry the flood and the prefix was limited. The hosts are now found in the samples of the link's highest second.
 
 Six seeds miss a small entry whose flood the profile and its link's ceiling have learned. Letting a signature with only provisional matches condemn
 every link should name them, but was not played: it would also cut a service that is under 10 minutes old to 1 pps on its own link, once a flood copies it elsewhere.
