@@ -39,3 +39,8 @@ of the whole machine was 53 GiB. Each row starts when its build ends.
 | TSan | 512 | Unit tests, then simulation | 68 + 113 |
 | | | System tests | 45 |
 | libFuzzer | 530 | 26 targets | 35 |
+
+## The linter
+
+clang-tidy 19 matches every check against the library headers too, and had become the last step to finish, after 1,088 s. One translation unit took 92 s, or 71 s without
+its costliest check, `performance-unnecessary-value-param`. Version 22 skips system headers: 28 s with every check, and 1,350 CPU seconds for the whole tree.

@@ -66,3 +66,19 @@ the order was signed. A delayed order extends nothing. The age applies only to a
   spread to paths without loss, and limits took up to 3.8 s at 50% loss. The copies probably added to a queue. Datagrams now slow down while unanswered, and end
   when TCP recovers on a path without loss.
 - The lab's preloaded library cannot emulate loss, because TCP has already acknowledged what it holds back. Hence the TUN relay.
+
+## Other faults
+
+| Fault | Found | Result |
+|---|---|---|
+| 500 ms per `fsync` | Limits took 0.15 s, but an alert's response took 5 to 9 s: events, registers and checkpoints were separate transactions of four syncs each | One transaction, and a response after the confirmation timeout. 2.5 s |
+| A router with 250 changes/s | Not the limit. With 150 alerts in 1 s the managers answer `busy` first, and the retries take 2 to 4 s | Unchanged |
+| 300 ms round trips | The first incident needs several round trips of TCP's slow start. Its ping waits behind the samples, so a healthy neighbor is hedged | Unchanged: 2.4 s, then 0.8 s |
+| Loss and return of the hub or of 30% of the members; expired certificates | Nothing | Tests and benchmark cases |
+| An hour of churn | An enforcer rewrites all closed incidents, up to 16,384, with each close, and each closed incident keeps five registers, up to 65,536 | Unchanged. Forgetting by age would let a replica that was down for longer resume a closed incident |
+
+The first hour-long run was invalid. The lab polled every closed incident four times a second, which took half a core of the victim's
+manager after ten minutes. Hence `poll_until_s`.
+
+The median limit of the incident benchmark is 10 ms later than with 3ceab89. With one incident at a time the two differ by at most 7 ms in either direction, so
+the cause is probably CPU time. Profiles on a shared host showed no single function: `PrefixIndex`'s constructor and the flow table rose most, by 0.8% and 0.4% of the samples.
