@@ -80,7 +80,7 @@ std::vector<wire::FloodAlert> FlowMonitor::close_slice(bool is_complete) {
   // The manager applies its own holds to each alert.
   for (const DetectedFlood& flood :
        detector_->detect_floods(rates_, own_prefixes_, HoldTable(loop_)))
-    alerts.push_back(report_flood(flood, "flow_flood_alerts_total"));
+    alerts.push_back(report_flood(flood, "flow_flood_alerts_total", "on the sampled links"));
   return alerts;
 }
 

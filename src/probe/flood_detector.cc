@@ -155,9 +155,10 @@ std::map<Prefix, Aggregate> aggregate_prefixes(const std::map<Prefix, Aggregate>
 
 }  // namespace
 
-wire::FloodAlert report_flood(const DetectedFlood& flood, const std::string& counter_name) {
-  spdlog::warn("detected a flood of {:.0f} packets/s ({}): {}", flood.rate.pps, flood.reason,
-               flood.filter);
+wire::FloodAlert report_flood(const DetectedFlood& flood, const std::string& counter_name,
+                              std::string_view location) {
+  spdlog::warn("detected a flood of {:.0f} packets/s ({}): {} {}", flood.rate.pps, flood.reason,
+               flood.filter, location);
   get_counter(counter_name, "Alerts from the built-in detector.",
               {{"reason", std::string(flood.reason)}})
       .Increment();

@@ -53,7 +53,8 @@ struct DetectedFlood {
 };
 
 // Logs `flood`, counts it in `counter_name`, and returns its alert without a time or holds.
-wire::FloodAlert report_flood(const DetectedFlood& flood, const std::string& counter_name);
+wire::FloodAlert report_flood(const DetectedFlood& flood, const std::string& counter_name,
+                              std::string_view location);
 
 // What a threshold counts: packets, or the bits that they occupy on a link.
 enum class RateUnit : uint8_t { kPackets, kLineBits };

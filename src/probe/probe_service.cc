@@ -397,18 +397,9 @@ Duration ProbeService::get_tick_interval() const {
 void ProbeService::send_flood_alerts(Direction direction) {
   for (const DetectedFlood& flood : detectors_[direction]->detect_floods(
            monitor_.get_rate_table(direction), own_prefixes_, holds_)) {
-    spdlog::warn("detected a flood of {:.0f} packets/s ({}): {} on link {}", flood.rate.pps,
-                 flood.reason, flood.filter, link_);
-    get_counter("probe_flood_alerts_total", "Alerts from the built-in detector.",
-                {{"reason", std::string(flood.reason)}})
-        .Increment();
     Envelope message;
     wire::FloodAlert& alert = *message.mutable_flood_alert();
-    *alert.mutable_filter() = to_wire(flood.filter);
-    alert.set_observed_pps(flood.rate.pps);
-    alert.set_observed_bps(flood.bit_rate.bps);
-    alert.mutable_dominant_vectors()->Assign(flood.dominant_vectors.begin(),
-                                             flood.dominant_vectors.end());
+    alert = report_flood(flood, "probe_flood_alerts_total", fmt::format("on link {}", link_));
     alert.set_time_ns(loop_.now().time_since_epoch().count());
     holds_.attach_holds({flood.filter, flood.dominant_vectors}, alert);
     send_to_managers(message);
