@@ -89,6 +89,7 @@ Result<> run_manager(const std::filesystem::path& config_path) {
     BIFROST_ASSIGN(auto sender, WebhookSender::create(*config.webhook));
     notifier.emplace(manager, std::move(sender));
   }
+  set_silent_exporter_gauge(0);
   std::optional<FlowListener> flows;
   const auto apply_flow_settings = [&](const ManagerConfig& settings) -> Result<> {
     if (!flows && !settings.flows.listen.empty()) {

@@ -154,6 +154,11 @@ std::string_view FlowReceiver::add_record(const IpAddress& address, Exporter& ex
   return "accepted";
 }
 
+void set_silent_exporter_gauge(size_t exporter_count) {
+  get_gauge("flow_silent_exporters", "Exporters of links that send nothing usable.")
+      .Set(double(exporter_count));
+}
+
 void FlowReceiver::check_exporters() {
   if (clock_.now() < config_time_ + kSilenceTimeout) return;
   std::vector<IpAddress> addresses;
@@ -161,8 +166,7 @@ void FlowReceiver::check_exporters() {
     if (!exporter.config.links.empty() && !is_live(exporter)) addresses.push_back(address);
   }
   if (std::exchange(silent_addresses_, addresses) == addresses) return;
-  get_gauge("flow_silent_exporters", "Exporters of links that send nothing usable.")
-      .Set(double(addresses.size()));
+  set_silent_exporter_gauge(addresses.size());
   if (addresses.empty()) return clear_warning("flow_silent");
   set_warning(
       "flow_silent",

@@ -80,4 +80,6 @@ class FlowReceiver {
   std::vector<IpAddress> silent_addresses_;
 };
 
+void set_silent_exporter_gauge(size_t exporter_count);
+
 }  // namespace bifrost

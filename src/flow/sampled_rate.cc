@@ -6,6 +6,9 @@ namespace bifrost {
 namespace {
 
 constexpr uint32_t kSufficientSampleCount = 100;  // The standard error is then 10%.
+// A sample has the time of its arrival, and an exporter may hold it for up to a second.
+constexpr double kMinWindowDurationS = 3;
+constexpr double kJitterFraction = 0.5;  // Of a second's expected sample count.
 constexpr double kChangeDeviations = 3;
 constexpr double kPeakDeviations = 2;
 
@@ -25,15 +28,17 @@ SampledRate::Count SampledRate::select_window(size_t age_s) const {
   const size_t end_s = std::min<size_t>(
       {seconds_.size(), age_s + kEvidenceWindow / 1s, size_t((now_ - start_) / 1s) + 1});
   Count window;
-  for (size_t index = age_s; index < end_s && window.sample_count < kSufficientSampleCount;
-       ++index) {
+  for (size_t index = age_s; index < end_s; ++index) {
+    if (window.sample_count >= kSufficientSampleCount && window.duration_s >= kMinWindowDurationS)
+      break;
     const Count& second = seconds_[index];
     // At a constant rate, the second's part of the samples is binomial.
     const double count = window.sample_count + second.sample_count;
     const double probability = 1 / (window.duration_s + 1);
     const double excess = second.sample_count - count * probability;
     const double tolerance =
-        kChangeDeviations * std::sqrt(count * probability * (1 - probability)) + 1;
+        std::max(kChangeDeviations * std::sqrt(count * probability * (1 - probability)) + 1,
+                 kJitterFraction * count * probability);
     if ((excess > tolerance && second.sample_count >= kMinRateSampleCount) ||
         (-excess > tolerance && window.sample_count >= kMinRateSampleCount)) {
       break;

@@ -28,6 +28,7 @@ FLOOD_PPS = 4000
 FLOOD_DURATION_S = 40
 CLIENT_PPS = 100
 SAMPLING_RATE = 20
+RATE_WINDOW_S = 3  # A rate of fewer seconds depends on when the exporter flushed its buffer.
 UPSTREAM_ASN = 65010
 REPLICA_PORTS = (6343, 6344)
 IFINDEXES = {"upstream": 11, "peer": 12}
@@ -268,6 +269,8 @@ def test_member_without_probes_gets_a_suspect_and_orders_its_rule(
     report = network.run_cli("a", "doctor")
     assert "warning" not in report and "all 2 links" in report, report
     network.start_flood()
+    network.wait_for_incident(lambda each: each["undecided"])
+    time.sleep(RATE_WINDOW_S)
     incident = network.wait_for_incident(
         lambda each: each["proposals"] and has_steady_entry(each["undecided"])
     )
@@ -294,6 +297,7 @@ def test_confirmed_link_is_limited_after_approval_and_through_faults(create_netw
     network.start_flood()
     time.sleep(1)
     network.run_cli("a", f"alert {VICTIM_ADDRESS} --vector udp")
+    time.sleep(RATE_WINDOW_S - 1)
     incident = network.wait_for_incident(lambda each: has_steady_entry(each["ingress"]))
     (entry,) = incident["ingress"]
     check_flood_entry(entry, "sampled")

@@ -124,6 +124,18 @@ TEST_F(FlowCollectorTest, FollowsTheStartAndTheEndOfAFloodWithinASecond) {
   EXPECT_EQ(query_link("a").rates(0).peak_pps(), 0);
 }
 
+TEST_F(FlowCollectorTest, AveragesOverAnExportersDelays) {
+  export_sflow({{1, 1e6}}, 5s);
+  for (int index = 0; index < 5; ++index) {
+    // Each cycle delays 400 ms of samples into the next second.
+    for (const double pps : {0.6e6, 1.4e6, 1e6}) {
+      export_sflow({{1, pps}}, 1s);
+      EXPECT_NEAR(get_pps("a"), 1e6, 2.5e5);
+    }
+  }
+  EXPECT_LT(query_link("a").rates(0).peak_pps(), 1.25e6);
+}
+
 TEST_F(FlowCollectorTest, KeepsRatesUnbiasedWhenItThinsItsSamples) {
   export_sflow({{1, 9e6}, {2, 1e6}}, 2s, 100);
   EXPECT_NEAR(get_pps("a"), 9e6, 9e5);
