@@ -239,7 +239,6 @@ void IncidentDriver::handle_measurement(SampleStream* stream, Measurement measur
   if (auto profile = std::exchange(measurement.profile, std::nullopt);
       profile && stream == &streams_.own) {
     update_profile(std::move(*profile), measurement.is_complete);
-    update_service_capacities(*stream->unsent_samples, profile_, capacity_.services);
   }
   scheduler_.record_measurement(stream, measurement, get_sought_pps());
   victim_ = std::move(measurement);
@@ -310,6 +309,7 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
   if (!is_useful) return schedule_step(loop_.now());
   std::vector<TrafficRate> group_rates;
   if (&stream == &streams_.own) {
+    update_service_capacities(batch, stream.groups, profile_, capacity_.services);
     group_rates = measure_group_rates(stream.groups, samples, limited);
     enable_rate_tests(capacity_, settings_.verdict_policy, group_rates, stream.groups);
   }

@@ -57,6 +57,16 @@ std::optional<TimePoint> find_congestion_end(const PlanInput& input, const Sampl
   return end_time.value_or(TimePoint::min());
 }
 
+// A SYN that an outbound rule drops behind the victim's probe gets no answer, like one to a closed
+// port.
+bool has_outbound_syn_rule(const PlanInput& input) {
+  return std::ranges::any_of(input.leases.get_leases(), [](const auto& element) {
+    const auto& [key, lease] = element;
+    return key.link.direction == wire::DIRECTION_OUT && key.rule.vector == wire::VECTOR_TCP_SYN &&
+           lease.is_in_force();
+  });
+}
+
 }  // namespace
 
 wire::Placement get_placement(EntryKind kind) {
@@ -160,6 +170,10 @@ LinkTraffic build_traffic(const PlanInput& input, const LeaseIndex& lease_index,
   const double passed_ack_fraction = input.counts.get_passed_ack_fraction(entry.key.link);
   const bool drops_acks = passed_ack_fraction < 1;
   if (drops_acks) remove_dropped_handshakes(passed_ack_fraction, traffic);
+  if (traffic.unserved_pps > 0 && has_outbound_syn_rule(input)) {
+    traffic.unserved_pps =
+        std::max(0.0, traffic.unserved_pps - kMaxSynsPerDelayedClient * traffic.client_pps);
+  }
   const bool has_outage = input.streams.front()->shows_outage(entry.key.link, evidence, traffic);
   traffic.has_stalled_handshakes |= has_outage;
   traffic.has_final_handshakes =

@@ -20,6 +20,15 @@ bool has_unanswered_surplus(const PlanInput& input, const DirectedLink& link, si
          traffic.delivered_pps - traffic.answered_pps > std::max(*ceiling_pps, answered_pps);
 }
 
+// True if the entries receive more of the group than the victim's answers allow.
+bool exceeds_service_capacity(const PlanInput& input, size_t group_index) {
+  const TrafficGroup& group = input.streams.front()->found_groups[group_index];
+  const auto service = input.capacity.services.find(group.plain_filter.vector);
+  return service != input.capacity.services.end() && !input.capacity.has_packet_rate(group) &&
+         input.load.group_rates.at(SampleSource::kVictim)[group_index].pps >=
+             service->second.estimate_capacity_pps();
+}
+
 }  // namespace
 
 LimitDecision apply_verdict_policy(const PlanInput& input, const SampleStream& stream,
@@ -33,7 +42,8 @@ LimitDecision apply_verdict_policy(const PlanInput& input, const SampleStream& s
   const bool is_gated = input.settings.verdict_policy == wire::VERDICT_POLICY_GATED;
   const bool may_be_crowd =
       own != own_groups.end() && own->may_be_crowd && stream.source != SampleSource::kHistory &&
-      !(is_gated && has_unanswered_surplus(input, link, own - own_groups.begin()));
+      !(is_gated && (has_unanswered_surplus(input, link, own - own_groups.begin()) ||
+                     exceeds_service_capacity(input, own - own_groups.begin())));
   const bool is_spared =
       is_gated && (is_within_budget(find_budget_fraction(input, stream, group)) ||
                    input.load.crowded_links.contains({link, group.filter}));

@@ -184,7 +184,9 @@ void enable_rate_tests(const VictimCapacity& capacity, wire::VerdictPolicy polic
       group.is_outside_flood = false;
       group.may_be_crowd = is_beside_signature && !is_gated;
     } else if (is_gated && is_beside_signature && !group.uses_handshakes &&
-               !is_within_budget(get_budget_fraction(capacity, groups, rest, index))) {
+               (capacity.services.contains(group.plain_filter.vector) ||
+                !is_within_budget(get_budget_fraction(capacity, groups, rest, index)))) {
+      // Behind a full link, only the entries' counts show that a service's budget is exceeded.
       group.is_outside_flood = false;
       group.may_be_crowd = true;
     }

@@ -1,5 +1,7 @@
 #include "incident/planning/victim_load.h"
 
+#include <numeric>
+
 #include "common/protocol_limits.h"
 #include "incident/planning/observations.h"
 #include "packet/filter_algebra.h"
@@ -13,6 +15,13 @@ constexpr double kMaxCrowdGrowth = 8;
 // The other kinds, and an outbound link's count, repeat packets that entered elsewhere.
 bool has_own_count(const ConfirmedEntry& entry) {
   return entry.key.kind != EntryKind::kAdjacent && entry.key.link.direction == wire::DIRECTION_IN;
+}
+
+// Returns the part of the link's count that is not transit. A rule distorts the samples that show
+// it.
+double get_entering_fraction(const PlanInput& input, const DirectedLink& link,
+                             const TrafficFilter& filter) {
+  return input.leases.find_link_leases(link).empty() ? get_own_fraction(input, link, filter) : 1;
 }
 
 // Returns the group's rate on each link, and the mean size of its packets.
@@ -31,7 +40,8 @@ std::pair<std::map<DirectedLink, double>, double> measure_link_rates(const PlanI
     if (const auto count = count_group(input.counts, link, stream.found_groups, group, input.now);
         count && !group.is_proven && (has_own_count(entry) || pps == 0)) {
       pps = std::max(pps, std::max(count->peak_pps, count->offered_pps) *
-                              stream.get_unproven_fraction(link, group.filter));
+                              stream.get_unproven_fraction(link, group.filter) *
+                              get_entering_fraction(input, link, group.filter));
     }
     sampled_pps += pps;
     size_sum += pps * measure_mean_size(entry.groups[index].samples);
@@ -54,14 +64,20 @@ LinkLoads build_link_loads(const PlanInput& input, size_t index,
     if (entry.key.kind == EntryKind::kAdjacent || entry.traffic[index].proven_pps == 0) continue;
     // The samples' mean lags behind a rise.
     const auto count = count_group(input.counts, link, stream.found_groups, group, input.now);
-    const double counted_pps = count && has_own_count(entry) ? count->offered_pps : 0;
+    const double counted_pps =
+        count && has_own_count(entry)
+            ? count->offered_pps * get_entering_fraction(input, link, group.filter)
+            : 0;
     loads[link].proven_pps =
         std::max(entry.traffic[index].proven_pps,
                  counted_pps * (1 - stream.get_unproven_fraction(link, group.filter)));
   }
   for (const auto& [link, pps] : link_pps) loads[link].unproven_pps = pps;
-  for (auto& [link, load] : loads)
-    load.ceiling_pps = input.counts.find_ceiling(link, group.filter).value_or(0);
+  // A ceiling includes the link's transit, as its count does.
+  for (auto& [link, load] : loads) {
+    load.ceiling_pps = input.counts.find_ceiling(link, group.filter).value_or(0) *
+                       get_entering_fraction(input, link, group.filter);
+  }
   return loads;
 }
 
@@ -116,6 +132,38 @@ void find_crowded_links(const PlanInput& input, size_t index, const LinkLoads& l
     load.crowded_links.insert({link, groups[index].filter});
 }
 
+// A victim that ignores a copying flood seems to be saturated at its clients' rate. Real saturation
+// leaves the requests of every link unanswered.
+void find_served_links(const PlanInput& input, size_t index, const LinkLoads& loads,
+                       VictimLoad& load) {
+  constexpr double kMinAnsweredFraction = 0.9;
+  const SampleStream& stream = *input.streams.front();
+  const TrafficGroup& group = stream.found_groups[index];
+  if (input.capacity.has_packet_rate(group) ||
+      !input.capacity.services.contains(group.plain_filter.vector)) {
+    return;
+  }
+  double max_growth = 0;
+  std::vector<DirectedLink> links;
+  for (const ConfirmedEntry& entry : stream.found.entries) {
+    const LinkTraffic& traffic = entry.traffic[index];
+    const auto link_load = loads.find(entry.key.link);
+    if (link_load == loads.end() || link_load->second.get_growth() >= kMaxCrowdGrowth ||
+        traffic.answered_pps <= kMinAnsweredFraction * traffic.delivered_pps ||
+        input.leases.has_held_lease({entry.key.link, group.filter})) {
+      continue;
+    }
+    links.push_back(entry.key.link);
+    max_growth = std::max(max_growth, link_load->second.get_growth());
+  }
+  const std::vector<TrafficRate> rates = cap_group_rates(stream.found_groups, load, max_growth);
+  if (input.capacity.get_line_fraction(
+          std::accumulate(rates.begin(), rates.end(), TrafficRate{})) >= kSaturatedFraction) {
+    return;
+  }
+  for (const DirectedLink& link : links) load.crowded_links.insert({link, group.filter});
+}
+
 // True if the group's traffic on the link neither has an active rule nor is about to get one.
 bool is_unlimited(const PlanInput& input, const VictimLoad& load, const DirectedLink& link,
                   const TrafficGroup& group, const LinkTraffic& traffic) {
@@ -149,6 +197,13 @@ void measure_unlimited_traffic(const PlanInput& input, VictimLoad& load) {
 
 }  // namespace
 
+// Returns the part of the link's count that is not transit. A rule distorts the samples that show
+// it.
+double get_entering_fraction(const PlanInput& input, const DirectedLink& link,
+                             const TrafficFilter& filter) {
+  return input.leases.find_link_leases(link).empty() ? get_own_fraction(input, link, filter) : 1;
+}
+
 double measure_mean_size(const SampleSet& set) {
   double size = 0;
   for (const Sample& sample : set.samples) size += sample.input.get_packet_size();
@@ -167,8 +222,9 @@ VictimLoad measure_victim_load(const PlanInput& input) {
   const std::vector<TrafficGroup>& groups = input.streams.front()->found_groups;
   for (size_t index = 0; is_gated && index < groups.size(); ++index) {
     const auto loads = load.link_loads.find(groups[index].filter);
-    if (loads != load.link_loads.end() && !groups[index].is_proven)
-      find_crowded_links(input, index, loads->second, load);
+    if (loads == load.link_loads.end() || groups[index].is_proven) continue;
+    find_crowded_links(input, index, loads->second, load);
+    find_served_links(input, index, loads->second, load);
   }
   if (has_capacity) measure_unlimited_traffic(input, load);
   load.limited_peak_pps = input.leases.sum_peak_pps();

@@ -25,8 +25,9 @@ struct ServiceCapacity {
 // earlier peak: the answers of a victim that ignores a flood do not show its capacity.
 using ServiceCapacities = std::map<Vector, ServiceCapacity>;
 
-// `samples` are the victim's latest, and `profile` is from the same measurement.
-void update_service_capacities(const WeightedSamples& samples, const VictimProfile& profile,
-                               ServiceCapacities& capacities);
+// `samples` are the victim's latest, and `profile` is from the same measurement. The packets of the
+// separable `groups` are no requests: an idle victim ignores them too.
+void update_service_capacities(const WeightedSamples& samples, std::span<const TrafficGroup> groups,
+                               const VictimProfile& profile, ServiceCapacities& capacities);
 
 }  // namespace bifrost

@@ -158,7 +158,9 @@ TEST_F(CapacityTest, OverloadHasTheCauseOfItsLargestPart) {
 }
 
 // Returns what the victim's probe reports for 3 s of 4,000 requests per second.
-ServiceCapacities measure_service(int answered_percentage, double answer_pps) {
+ServiceCapacities measure_service(int answered_percentage, double answer_pps,
+                                  std::span<const TrafficGroup> groups = {},
+                                  ServiceCapacities capacities = {}) {
   WeightedSamples samples{.duration = 3s};
   for (int index = 0; index < 3000; ++index) {
     samples.add_sample(
@@ -169,8 +171,7 @@ ServiceCapacities measure_service(int answered_percentage, double answer_pps) {
   VictimProfile profile;
   profile.normal.ceilings_pps.emplace().fill(1000);
   profile.answers.pps[wire::VECTOR_UDP] = answer_pps;
-  ServiceCapacities capacities;
-  update_service_capacities(samples, profile, capacities);
+  update_service_capacities(samples, groups, profile, capacities);
   return capacities;
 }
 
@@ -181,6 +182,18 @@ TEST(ServiceCapacityTest, IsTheAnswerRateOnceRequestsGoUnanswered) {
 
 TEST(ServiceCapacityTest, OneAnswerForSeveralPacketsOfAFlowIsNoSaturation) {
   EXPECT_FALSE(measure_service(100, 2800).at(wire::VECTOR_UDP).is_saturated);
+}
+
+TEST(ServiceCapacityTest, UnansweredFloodWithASignatureIsNoSaturation) {
+  const std::array<TrafficGroup, 1> groups{
+      {{.filter = {*parse_prefix("198.18.0.1"), wire::VECTOR_UDP}, .is_signature = true}}};
+  EXPECT_FALSE(measure_service(40, 1600, groups).at(wire::VECTOR_UDP).is_saturated);
+}
+
+TEST(ServiceCapacityTest, FallsIfFewRequestsStayUnanswered) {
+  const ServiceCapacities previous{{wire::VECTOR_UDP, {.served_pps = 4000, .is_saturated = true}}};
+  EXPECT_EQ(measure_service(93, 3720, {}, previous).at(wire::VECTOR_UDP).served_pps, 3720);
+  EXPECT_FALSE(measure_service(93, 3720).at(wire::VECTOR_UDP).is_saturated);
 }
 
 TEST(ServiceCapacityTest, IsUnknownIfTheVictimAnswersOnlyItsClients) {

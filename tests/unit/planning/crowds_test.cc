@@ -69,6 +69,25 @@ TEST_F(GatedCrowdTest, CrowdBesideACopyingFloodIsServedFirst) {
   EXPECT_NEAR(get_plan().limits.at({kEdge, kUdp}).limit.rate_pps(), 4000, 1);
 }
 
+TEST_F(GatedCrowdTest, AnsweredCrowdIsWithinACapacityThatOnlyAnswersSuggest) {
+  const size_t plain = add_plain_traffic({30'000, 3000, 3000});
+  capacity_.services[wire::VECTOR_UDP] = {.served_pps = 9000, .is_saturated = true};
+  EXPECT_EQ(list_plain_rules().size(), 3);
+  for (ConfirmedEntry& entry : stream_.found.entries) entry.traffic[plain].answered_pps = 3000;
+  EXPECT_EQ(list_plain_rules(), std::set{kEdge});
+}
+
+TEST_F(GatedCrowdTest, TransitOfALinkIsNotCountedTwice) {
+  add_plain_traffic({3000, 3000, 3000});
+  capacity_.packet_rate = PacketRate{10'000};
+  set_count({kEdge, kUdp}, 9000, 3 * kLinkCeilingPps);
+  WeightedSamples samples{.duration = 1s};
+  samples.add_sample({.input = UdpPacket{}.build_input(), .time = now_}, {.weight = 1});
+  stream_.window.add_round(std::make_shared<RoundResult>(Asn{64512}, samples));
+  stream_.found.own_fractions[{kEdge, kUdp}] = 1.0 / 3;
+  EXPECT_EQ(list_plain_rules(), std::set<DirectedLink>());
+}
+
 TEST_F(GatedCrowdTest, CopyingFloodOfAnotherVectorDoesNotCondemnACrowd) {
   const TrafficFilter icmp{kUdp.destination, wire::VECTOR_ICMP};
   stream_.groups.push_back({.filter = icmp, .plain_filter = icmp, .ceiling_pps = 220});
@@ -146,6 +165,15 @@ TEST_F(CrowdBesideSignatureTest, GateProposesARuleWithoutAKnownCapacity) {
   EXPECT_EQ(plan.proposals.at(kKey).reason(), wire::PROPOSAL_REASON_POSSIBLE_CROWD);
 }
 
+TEST_F(CrowdBesideSignatureTest, GateLimitsItIfTheVictimReceivesAndAnswersUnderHalf) {
+  settings_.verdict_policy = wire::VERDICT_POLICY_GATED;
+  capacity_.services[wire::VECTOR_UDP] = {.served_pps = 12'000};
+  EXPECT_FALSE(plan_round().limits.contains(kKey));
+  set_count({kEdge, get_filter(0)}, 0, kLinkCeilingPps);
+  set_count(kKey, 30'000, kLinkCeilingPps);
+  EXPECT_TRUE(get_plan().limits.contains(kKey));
+}
+
 TEST_F(CrowdBesideSignatureTest, GateLimitsASurplusThatTheVictimDoesNotAnswer) {
   settings_.verdict_policy = wire::VERDICT_POLICY_GATED;
   double& answered_pps = stream_.found.entries[0].traffic[1].answered_pps;
@@ -155,6 +183,20 @@ TEST_F(CrowdBesideSignatureTest, GateLimitsASurplusThatTheVictimDoesNotAnswer) {
   EXPECT_TRUE(get_plan().limits.contains(kKey));
   settings_.verdict_policy = wire::VERDICT_POLICY_STRICT;
   EXPECT_FALSE(get_plan().limits.contains(kKey));
+}
+
+TEST_F(CrowdTest, SynsThatAnOutboundRuleDropsAreNoFloodToClosedPorts) {
+  const size_t plain = add_plain_group(kVictimCeilingPps);
+  add_traffic(kEdge, plain, 130, 20);
+  LinkTraffic& traffic = stream_.found.entries[0].traffic[plain];
+  traffic.complete_count = 50;
+  traffic.client_pps = 80;
+  traffic.unserved_pps = 50;
+  EXPECT_EQ(get_plan().entries.at(kEdge).verdict, wire::VERDICT_FLOOD);
+  add_lease(
+      {{kMember, LinkId{"victim"}, wire::DIRECTION_OUT}, {kUdp.destination, wire::VECTOR_TCP_SYN}},
+      10);
+  EXPECT_EQ(get_plan().entries.at(kEdge).verdict, wire::VERDICT_LEGITIMATE);
 }
 
 // Half of the clients' handshakes fail, while a flood with a signature fills the victim's link.
