@@ -48,10 +48,14 @@ wire::LimitRequest build_query_order(const WeightedSamples& samples,
   }
   wire::LimitRequest request =
       encode_limit_request(samples, groups, bound_syn_class(figures, capacity));
+  // A budget is for a whole second, and a shorter interval may hold a burst.
+  std::vector<TrafficRate> second_rates;
+  for (const TrafficRate& rate : rates)
+    second_rates.push_back(rate * std::min(1.0, to_seconds(samples.duration)));
   for (size_t index = 0; index < groups.size(); ++index) {
     if (needs_all_links(groups, rates, index, policy) ||
         (policy == wire::VERDICT_POLICY_GATED &&
-         is_within_budget(get_budget_fraction(capacity, groups, rates, index)))) {
+         is_within_budget(get_budget_fraction(capacity, groups, second_rates, index)))) {
       remove_suspect_samples(samples, *request.mutable_groups(static_cast<int>(index)));
     }
   }

@@ -87,10 +87,12 @@ TEST_F(GateTest, FailedHandshakesNeedNoBudget) {
 
 TEST_F(GateTest, QueryOrderLacksTheSamplesOfAGroupWithinItsBudget) {
   add_signature_group(123, 4000);
-  const auto count_ordered_samples = [&](double pps, wire::VerdictPolicy policy) {
-    WeightedSamples samples{.duration = 1s};
+  const auto count_ordered_samples = [&](double packet_count, wire::VerdictPolicy policy,
+                                         Duration duration = 1s) {
+    WeightedSamples samples{.duration = duration};
     for (int index = 0; index < 100; ++index)
-      samples.add_sample({.input = UdpPacket{}.build_input(), .time = now_}, {.weight = pps / 100});
+      samples.add_sample({.input = UdpPacket{}.build_input(), .time = now_},
+                         {.weight = packet_count / 100});
     const wire::LimitRequest request = build_query_order(
         samples, stream_.groups, measure_group_rates(stream_.groups, samples, {}), {}, {}, policy);
     return decode_index_set(request.groups(0).samples(), 100)->size();
@@ -98,6 +100,7 @@ TEST_F(GateTest, QueryOrderLacksTheSamplesOfAGroupWithinItsBudget) {
   EXPECT_EQ(count_ordered_samples(500, wire::VERDICT_POLICY_GATED), 0);
   EXPECT_EQ(count_ordered_samples(9000, wire::VERDICT_POLICY_GATED), 100);
   EXPECT_EQ(count_ordered_samples(500, wire::VERDICT_POLICY_STRICT), 100);
+  EXPECT_EQ(count_ordered_samples(500, wire::VERDICT_POLICY_GATED, 100ms), 0);
 }
 
 TEST_F(GateTest, RuleThatLosesMoreThanItSavesAwaitsAnOrder) {
