@@ -16,8 +16,6 @@ two counts would be simpler, but would pass twice the tolerated rate if the frag
 **Cost.** One more pass over the evidence window for each limit that has transit or an overlapping vector. A FlowSpec router
 applies only the first matching route, so its overlapping rules still divide the rate as if their floods were separate.
 
-**Remaining.** Two rules in series can still pass less than the wider one's rate: 780 of 1,000 pps at the end of one run on
-nftables.
-
-**Expected failure.** `KnownIssueUdpAndFragmentRulesPassLessThanToleratedRate` passes 775 of 1,000 pps once the unfragmented packets
-arrive in bursts. Whether the run on nftables had that cause is unknown.
+**Rules in series.** A `fragment` rule inside a `udp` rule passed only its share, so the two passed 775 of 1,000 pps once the unfragmented packets
+arrived in bursts. The inner rule now passes the outer one's rate, if the outer one receives 99% of its packets and no clients. A run on nftables
+that ended with 780 was not repeated. **Test:** `UdpAndFragmentRulesPassToleratedRateOfBursts`.

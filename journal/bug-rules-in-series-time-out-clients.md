@@ -20,6 +20,9 @@ change too, or the simulator would test a router that does not exist. Rules on d
 **Two ground truths:** To the second router, a client's retransmission whose first SYN the first router dropped is a new SYN from an unverified
 network. So is each SYN of the flood that enters between them. No rule there passes one without the other.
 
+**Planning cannot avoid it** (reasoned, not run). The second rule is there for a flood that enters between the two, so L4 needs both. Without classes
+in the first, its clients compete with its flood for a plain rate and lose more than one retransmission. Without classes in the second, the same holds there.
+
 **Test:** The seed, and `KnownIssueNewClientsBehindTwoRulesTimeOut`, as expected failures.
 
 ## 990100192: a rule is raised for 19 s after a partition

@@ -4,7 +4,6 @@ Most of these remain from a partial fix, whose `bug-*.md` file has the details. 
 
 | Trigger and effect | How it showed | Cause |
 |---|---|---|
-| An outbound rule passes about 120% after a reroute | Real daemons and a unit test | The rule keeps part of the transit's share until the counts follow |
 | A plain ACK rule leads to a SYN rule on new clients | A unit test's log | Probably the dropped ACKs count as failed handshakes |
 | A change from XDP leaves a gap, and a change back doubles drops | Real daemons | [The programs are detached at the start, and their counters stay pinned](bug-changed-data-plane-keeps-rules.md) |
 | A flood to closed ports is missed | Reading | [Its targets cannot be told from services without a sampled handshake](bug-flood-to-closed-ports.md) |

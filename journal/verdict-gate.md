@@ -11,22 +11,45 @@ All figures are from `bifrost-bench victims` on a shared host, one run per case,
 
 ## Strict or gated
 
-The gate was to become the default if it limited at most a third as many innocent links with no more legitimate loss.
+The gate was to become the default if it limited at most a third as many innocent links with no more legitimate loss, overload included.
+A first comparison on 12 seeds, nearly all of them floods, gave 0 of 48 innocent links under both policies and so had no power.
 
-| Cases | Policy | Innocent links | Entries missed | Legitimate packets lost |
-|---|---|---|---|---|
-| Seeds 2001 to 2012, real daemons, rates / 20 | strict | 0 of 48 | 0 of 24 | 2.9% |
-| | gated | 0 of 48 | 0 of 24 | 2.9% |
-| Seeds 1 to 28, rates / 10 | strict | 0 | 0 | 0.6% |
-| | gated, with a budget in packets only | 0 | 2 | 3.0% |
+The second used `--mixed`, whose population was fixed before any run: in equal parts a flood, a flood beside a crowd, and under a false alert a
+crowd, a new service and normal traffic. The seeds were new, the rates a twentieth, and both policies ran the same build.
 
-A model had predicted a tenfold gain. Most of it went to the [flow labels](flow-labels.md), which both policies have: a threefold
-web crowd now gets no limit under either. Zero against zero shows no reduction, so `strict` stays the default. The gate is
-for an operator who has set both capacities and wants no limit below them. Without capacities, a crowd above twice the earlier
-peak is above its budget too.
+| Cases | Policy | Innocent links | Entries missed | Legitimate packets lost | Cases worse than no limits |
+|---|---|---|---|---|---|
+| Seeds 4001 to 4200 | strict | 287 of 1,015 | 5 of 185 | 5.3% | 42 |
+| | gated | 34 | 3 | 2.5% | 6 |
+| Seeds 4001 to 4019, real daemons | strict | 36 of 96 | 0 of 18 | 4.6% | 6 |
+| | gated | 0 | 0 | 0.7% | 0 |
 
-Seed 22 caused the gate's loss: large packets filled the link below the ceiling in packets, and 67% of the clients' were lost. With the
-ceiling in bits too, none are.
+Without limits the losses were 19.1% and 17.9%. The gate is therefore the default. The population is synthetic, and three fifths of it have no flood,
+which favors the gate. Of its 34 innocent links, 30 were five new services that more than doubled a victim's UDP packets.
+
+An earlier budget in packets only missed large packets that filled a link below the ceiling (seed 22, 67% of the clients' packets lost).
+
+## Crowds
+
+A gate on the destination's total limits every link above its ceiling once any flood exceeds the budget, and without capacities it limits a crowd
+from twice the peak.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| Links get rules by falling growth, until the rest fit | Seed 38, innocent links; clients' loss | 3; 41.7% | 0; 37.9% |
+| The growth of all links multiplies a budget from ceilings | Seed 1067, clients' loss | 43.1% | 0% |
+| All vectors are held to the same growth | Mixed seed 4111, innocent links | 4 | 0 |
+| An ignored surplus beside a signature is limited | Seeds 1147, 3282 and mixed 4175, time saturated | 100% | 0% |
+
+A plain rule helps only the clients of other links, so a rule on every link saves nothing that the overload would not. The price is that a flood on all
+links, under 8 times the peak, is only proposed unless a capacity is known. An ingress cannot see other links, so those groups left the order in a query.
+
+That order also compared a round of 0.2 s with the budget, and one burst on a loaded host got a small flood limited. It now counts whole seconds.
+
+## L2 (c) under the strict policy
+
+For a while, a known capacity ended L2 (c) under both policies. That changed a promise for operators who had not chosen the gate. The strict policy now
+only proposes such a rule, with the reason `possible_crowd`, and its victim stays saturated until someone orders it.
 
 ## What a budget needs
 
@@ -47,6 +70,20 @@ ceiling in bits too, none are.
 The count of a service's packets is no count of requests: a QUIC server sends many for one. It is used only where the answered
 samples agree with it, and only above the earlier peak, because a victim that ignores a flood answers just its clients.
 
+Later cases showed four more ways to pass too much:
+
+| Cause | Case | Time saturated before; after |
+|---|---|---|
+| A link's capacity stood in for that of a UDP service | Seed 1120 | 100%; 0%, with 7.8% lost and not 17.5% |
+| Verified sources came on top of a SYN capacity | Seed 70 | 69%; 0% |
+| Traffic outside the filter rose with the crowd | Seed 1174 | 100%; 36% |
+| Rules at their ceilings came on top of the shares | Seed 38, with the change of the crowds | 100%; 0% |
+
+The capacity from answers was wrong three times. A game answers 7 of 10 packets, which passed for saturation (seed 31). An idle victim that ignored an NTP flood
+seemed saturated at its crowd's rate, which a tester (a model) found on real daemons. And the maximum of sampled rates rose 9% above the truth, below the 10% that the
+test for saturation needed (`dns-queries` at a twentieth of the rates, 85% of the time saturated). A wider tolerance alone left 54%, because that test also needed 2 s
+between rounds. The labels of the newest 0.5 s now decide too, which left 0%.
+
 A fixed headroom of 10% was rejected without a run. If all clients are behind the rules and those pass a third, it costs 3 points
 against no limits. The headroom therefore follows the part of the clients that has no rule.
 
@@ -66,7 +103,6 @@ same for `tolerated_pps` made the rates add up to 150% of the operator's figure,
 
 ## Left
 
-- Without a capacity or visible answers, a copying flood beside another flood stays exempt below 8 times the earlier peak (seed 1137).
-- One saturated service in a large prefix is below the prefix's ceiling (seed 1147).
-- Overlapping `udp` and `fragment` rules need a `udp` rule that excludes fragments. Back ends can match that, but leases are keyed by
-  their group's filter, so the groups must have it first.
+- Without a capacity or visible answers, a copying flood beside one with a signature is only proposed below 8 times the earlier peak (seeds 1137, 3257).
+- Without a capacity, a rule passes twice the peak. A victim that could serve more loses clients for nothing (seeds 3031, 3221, 3274).
+- A new service that more than doubles its vector is limited, even with `capacity_bps`.
