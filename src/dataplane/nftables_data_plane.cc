@@ -3,6 +3,7 @@
 #include <nftables/libnftables.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 namespace bifrost {
@@ -79,6 +80,9 @@ void NftablesDataPlane::adopt_reloaded_interfaces() {
   const auto is_removed = [&](const auto& entry) {
     return !configured_interfaces_.contains(entry.first);
   };
+  for (const auto& entry : config_.interfaces | std::views::filter(is_removed)) {
+    stale_links_.insert({{entry.first, wire::DIRECTION_IN}, {entry.first, wire::DIRECTION_OUT}});
+  }
   std::erase_if(config_.interfaces, is_removed);
   std::erase_if(config_.child_interfaces, is_removed);
   std::erase_if(config_.ingress_devices, is_removed);

@@ -298,8 +298,10 @@ Result<NftablesListing> build_nftables_listing(const NftablesConfig& config,
     const RuleMatch match = entry.rule.match;
     const auto count = contents.packet_counts.find(get_counter_object(config, entry));
     if (count == contents.packet_counts.end()) continue;
-    if (entry.rule.expiry == TimePoint::min() || !is_in_force(config, contents, entry) ||
-        stale_links.contains({match.link, match.direction})) {
+    // `config` may lack a stale link.
+    if (entry.rule.expiry == TimePoint::min() ||
+        stale_links.contains({match.link, match.direction}) ||
+        !is_in_force(config, contents, entry)) {
       listing.ended_drop_counts[match] = count->second;
       continue;
     }

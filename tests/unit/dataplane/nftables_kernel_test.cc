@@ -141,6 +141,25 @@ std::vector<PacketSpec> vary_packet(const PacketSpec& base, const std::vector<Ip
   return packets;
 }
 
+TEST_P(NftablesKernelTest, ReloadKeepsARuleUnlessItsLinkIsRemoved) {
+  const Rule rule = make_strict_rule();
+  set_rule(rule);
+  ASSERT_EQ(forward_packets(make_syn(), 10), kBurstSize);
+  data_plane_->set_links({{rule.match.link, config_.interfaces.at(rule.match.link)}});
+  EXPECT_EQ(list_rules().size(), 1);
+  EXPECT_EQ(forward_packets(make_syn(), 10), 0);
+
+  data_plane_->set_links({});
+  EXPECT_TRUE(list_rules().empty());
+  EXPECT_EQ(forward_packets(make_syn(), 10), 10);
+  remove_rule(rule);
+
+  data_plane_->set_links(config_.interfaces);
+  list_rules();
+  set_rule(rule);
+  EXPECT_EQ(forward_packets(make_syn(), 10), kBurstSize);
+}
+
 TEST_P(NftablesKernelTest, PatternLimitsExactlyThePacketsThatTheFilterMatches) {
   const std::vector<Prefix> sources = {get_network(0), get_network(1), get_network(3)};
   const std::vector<Prefix> excluded = {get_network(1),

@@ -96,6 +96,26 @@ TEST_F(XdpLimiterTest, LimitsOnlyItsLinkAndDirectionOnBothHooks) {
   }
 }
 
+TEST_F(XdpLimiterTest, ReloadRemovesTheRulesOfARemovedLinkAndKeepsTheOthers) {
+  restart_limiter();
+  Rule rule = make_strict_rule();
+  ASSERT_EQ(get_refusal(rule), "");
+  rule.match.link = {"other"};
+  ASSERT_EQ(get_refusal(rule), "");
+  ASSERT_EQ(count_delivered("edge-peer") + count_delivered("other-peer"), 10);
+  ASSERT_TRUE(limiter_->set_links({{{"edge"}, {"edge"}}}));
+  ASSERT_TRUE(limiter_->attach_links());
+  EXPECT_EQ(list_rules().size(), 1);
+  EXPECT_TRUE(limiter_->list_warnings().empty());
+  EXPECT_EQ(count_delivered("edge-peer"), 0);
+  EXPECT_EQ(count_delivered("other-peer"), 20);
+  EXPECT_NE(get_refusal(rule), "");
+
+  ASSERT_TRUE(limiter_->set_links(config_.links));
+  ASSERT_EQ(get_refusal(rule), "");
+  EXPECT_EQ(count_delivered("other-peer"), 5);
+}
+
 TEST_F(XdpLimiterTest, RuleEndsWithoutTheProcess) {
   restart_limiter();
   Rule rule = make_strict_rule();
