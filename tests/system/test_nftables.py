@@ -153,6 +153,8 @@ def test_changed_data_plane_deletes_the_previous_tables(namespace, start_lab):
     for table in ("bifrost_old", "bifrost_new"):
         replace_data_plane(enforcer, f'{SETTINGS}\ntable = "{table}"')
         wait_until(lambda: table in namespace.run("nft list tables"))
+    # The previous table limits until the requesters have ordered their rules again.
+    assert "bifrost_old" in namespace.run("nft list tables")
     wait_until(lambda: "bifrost_old" not in namespace.run("nft list tables"), 10)
 
 

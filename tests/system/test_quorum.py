@@ -84,7 +84,8 @@ def test_enforcer_replaces_a_corrupt_register_file(start_lab):
     lab, (first, second), path = start_limited_flood(start_lab)
     enforcer = lab.get_enforcer(INGRESS_ASN)
     enforcer.kill()
-    Path(enforcer.data_directory, "registers.sqlite").write_text("corrupt " * 1000)
+    for name in ("registers.sqlite", "registers.sqlite-wal"):
+        Path(enforcer.data_directory, name).write_text("corrupt " * 1000)
     enforcer.restart()
     second.wait_until_ready()
     first.wait_until_ready()

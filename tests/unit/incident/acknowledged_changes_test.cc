@@ -84,7 +84,7 @@ TEST_F(AcknowledgedChangeTest, RepeatedCloseFailsUntilItIsStored) {
   run_for(200ms);
   expect_limits_throughout({}, 1s);
   get_disk(0).is_full = false;
-  EXPECT_EQ(close_incident()->copy_count, 1);
+  EXPECT_EQ(close_incident().value().copy_count, 1);
   restart_victim_managers();
   EXPECT_EQ(get_view(1).closed_by, "test");
 }
@@ -181,7 +181,7 @@ TEST_F(AcknowledgedChangeTest, JoinedAlertBeatsEarlierCloseAcrossPartition) {
   run_for(80s);
   ASSERT_TRUE(close_incident(1));
   run_for(10s);
-  ASSERT_EQ(submit_alert(make_alert())->incident.id, id_);
+  ASSERT_EQ(submit_alert(make_alert()).value().incident.id, id_);
   connect_replicas(true);
   run_for(1s);
   flood_->pps = 2000;
@@ -218,11 +218,11 @@ TEST_F(AcknowledgedChangeTest, DuplicateAfterCloseAcrossPartitionStaysOpenWithIt
   add_flow(kFromC, 2000);
   partition_replicas();
   open_incident();
-  const std::string duplicate_id = submit_alert(make_alert(), 1)->incident.id;
+  const std::string duplicate_id = submit_alert(make_alert(), 1).value().incident.id;
   run_for(5s);
   ASSERT_TRUE(close_incident());
   run_for(5s);
-  ASSERT_EQ(submit_alert(make_alert(), 1)->incident.id, duplicate_id);
+  ASSERT_EQ(submit_alert(make_alert(), 1).value().incident.id, duplicate_id);
   run_for(1s);
   connect_replicas(true);
   expect_limits_throughout({"c-edge"}, 10s);
@@ -232,7 +232,7 @@ TEST_F(AcknowledgedChangeTest, RepeatedAlertsWriteOneEventPerSecond) {
   start_alliance();
   open_incident();
   const TimePoint end_time = loop_.now() + 3s;
-  while (loop_.now() < end_time) ASSERT_EQ(submit_alert(make_alert())->copy_count, 2);
+  while (loop_.now() < end_time) ASSERT_EQ(submit_alert(make_alert()).value().copy_count, 2);
   int event_count = 0;
   ASSERT_TRUE(get_disk(1).scan_after(0, [&](const wire::Event&) { return ++event_count > 0; }));
   EXPECT_THAT(event_count, testing::AllOf(testing::Ge(4), testing::Le(5)));
@@ -267,7 +267,7 @@ TEST_F(AcknowledgedChangeTest, RestoredIncidentLearnsItsCloseFromIngress) {
 TEST_F(AcknowledgedChangeTest, AlertThatJoinsRestoredIncidentGetsLimit) {
   start_limited_flood();
   close_and_restore_backup();
-  ASSERT_EQ(submit_alert(make_alert(), 1)->incident.id, id_);
+  ASSERT_EQ(submit_alert(make_alert(), 1).value().incident.id, id_);
   run_for(10s);
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
   EXPECT_FALSE(get_view().is_open());
@@ -336,7 +336,7 @@ TEST_F(AcknowledgedChangeTest, LearnedCloseKeepsLaterAlertForHostOfPrefix) {
   hide_closes_from_victim_enforcer();
   ASSERT_TRUE(close_incident());
   run_for(1s);
-  ASSERT_EQ(submit_alert(make_alert(), 1)->incident.id, id_);
+  ASSERT_EQ(submit_alert(make_alert(), 1).value().incident.id, id_);
   run_for(20s);
   ASSERT_FALSE(get_view(1).is_open());
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
@@ -349,7 +349,7 @@ TEST_F(AcknowledgedChangeTest, SuccessorHasOnlyChangesThatFollowedTheClose) {
   hide_closes_from_victim_enforcer();
   ASSERT_TRUE(close_incident(1));
   run_for(500ms);
-  ASSERT_EQ(submit_alert(make_alert())->incident.id, id_);
+  ASSERT_EQ(submit_alert(make_alert()).value().incident.id, id_);
   override_link("c-edge", LinkOverride::MODE_LIFTED);
   set_tolerated_pps(70);
   connect_replicas(true);
@@ -377,7 +377,7 @@ class MissedCloseTest : public AcknowledgedChangeTest {
   void submit_rate(double tolerated_pps) {
     Alert alert = make_alert();
     alert.tolerated_rate = PacketRate{tolerated_pps};
-    ASSERT_EQ(submit_alert(alert, 1)->incident.id, id_);
+    ASSERT_EQ(submit_alert(alert, 1).value().incident.id, id_);
   }
 
   // Sets `id_` to that of the only open incident.
@@ -399,13 +399,13 @@ TEST_F(MissedCloseTest, AlertOfHostBeatsCloseWithinClockSkew) {
   get_manager_loop('a', 0).set_wall_clock_offset(1800ms);
   ASSERT_TRUE(close_incident());
   run_for(500ms);
-  ASSERT_EQ(submit_alert(make_alert(), 1)->incident.id, id_);
+  ASSERT_EQ(submit_alert(make_alert(), 1).value().incident.id, id_);
   end_partition();
 }
 
 TEST_F(MissedCloseTest, CloseBeatsOlderAlertOfHost) {
   start_partition("198.18.0.0/24");
-  ASSERT_EQ(submit_alert(make_alert(), 1)->incident.id, id_);
+  ASSERT_EQ(submit_alert(make_alert(), 1).value().incident.id, id_);
   run_for(3500ms);
   ASSERT_TRUE(close_incident());
   connect_replicas(true);
@@ -418,7 +418,7 @@ TEST_F(MissedCloseTest, HostHasOnlyChangesThatFollowedTheCloseOfItsPrefix) {
   override_link("d-edge", LinkOverride::MODE_LIFTED);
   ASSERT_TRUE(close_incident());
   run_for(500ms);
-  ASSERT_EQ(submit_alert(make_alert(), 1)->incident.id, id_);
+  ASSERT_EQ(submit_alert(make_alert(), 1).value().incident.id, id_);
   set_tolerated_pps(700, 1);
   LinkOverride choice;
   choice.set_asn(get_asn('c').value);
@@ -487,7 +487,7 @@ class ClosedIdentifierTest : public MissedCloseTest {
     close_version_ = create_version();
     ASSERT_TRUE(close_identifier(0, close_version_));
     run_for(1s);
-    ASSERT_EQ(submit_alert(make_alert(), 1)->incident.id, closed_id_);
+    ASSERT_EQ(submit_alert(make_alert(), 1).value().incident.id, closed_id_);
   }
 
   Result<IncidentChange> close_identifier(int index, std::optional<Version> version = {}) {
@@ -532,7 +532,7 @@ TEST_F(ClosedIdentifierTest, CopyOfFirstCloseKeepsSuccessor) {
 
 TEST_F(ClosedIdentifierTest, LaterCloseKeepsAlertThatGotTheSuccessorsIdentifier) {
   end_partition();
-  ASSERT_EQ(submit_alert(make_alert())->incident.id, id_);
+  ASSERT_EQ(submit_alert(make_alert()).value().incident.id, id_);
   run_for(3s);
   ASSERT_TRUE(close_identifier(0));
   expect_limits_throughout({"c-edge"}, 5s);
@@ -601,7 +601,7 @@ TEST_F(MissedCloseTest, RateThatWasSetOnClosedIdentifierAppliesToSuccessor) {
   start_partition();
   ASSERT_TRUE(close_incident());
   set_tolerated_pps(700, 1);
-  ASSERT_EQ(submit_alert(make_alert(), 1)->incident.id, id_);
+  ASSERT_EQ(submit_alert(make_alert(), 1).value().incident.id, id_);
   add_flow(kFromC, 2000);
   run_for(15s);
   ASSERT_FALSE(get_view(1).is_open());
@@ -627,7 +627,7 @@ TEST_F(AcknowledgedChangeTest, LateCloseSparesNewerIncidentWhoseLeaseWasAdopted)
   network_.disconnect(get_node(1), {get_asn('a'), Role::kEnforcer, "0"});
   run_for(8s);
   ASSERT_TRUE(close_incident());
-  id_ = submit_alert(make_alert())->incident.id;
+  id_ = submit_alert(make_alert()).value().incident.id;
   run_for(20s);
   connect_replicas(true);
   expect_limits_throughout({"c-edge"}, 15s);
@@ -644,7 +644,7 @@ TEST_F(AcknowledgedChangeTest, AlertGetsSuccessorOfCloseThatEnforcerHasRecorded)
   });
   get_service().close_incident(id_, "test", nullptr);
   run_for(300ms);
-  const std::string answered_id = submit_alert(make_alert(), 1)->incident.id;
+  const std::string answered_id = submit_alert(make_alert(), 1).value().incident.id;
   network_.set_interceptor(nullptr);
   run_for(10s);
   EXPECT_TRUE(get_service(1).get_incident(answered_id)->is_open());
@@ -781,8 +781,14 @@ TEST_F(AcknowledgedChangeTest, CloseLearnedAfterRestoreDoesNotHoldAgainstDetecto
 }
 
 TEST_F(AcknowledgedChangeTest, LateCloseEndsIncidentThatDetectorOpenedDuringItsHold) {
-  close_flood_and_restart_partitioned_replica();
-  ASSERT_TRUE(submit_detector_alert(1)->is_new);
+  start_limited_flood();
+  kill_manager('a', 1);
+  ASSERT_TRUE(close_incident());
+  // Replica 1 learns only from the ingress that the identifier is closed.
+  start_manager('a', 1);
+  partition_replicas();
+  run_for(15s);
+  ASSERT_TRUE(submit_detector_alert(1).value().is_new);
   connect_replicas(true);
   run_for(2s);
   expect_limits_throughout({}, 5s);
@@ -918,7 +924,7 @@ TEST_P(PausedReplicaTest, AlertThatWaitedAtPausedReplicaDoesNotUndoLaterClose) {
   ASSERT_FALSE(change);
   EXPECT_EQ(change.error().code, ErrorCode::kConflict);
   alert.version = get_delayed_version(loop_, loop_.now() - 4s);
-  EXPECT_TRUE(submit_alert(alert, 1)->is_new);
+  EXPECT_TRUE(submit_alert(alert, 1).value().is_new);
 }
 
 TEST_F(AcknowledgedChangeTest, DetectorAlertThatOutlastedRetentionOpensNoIncident) {
@@ -963,7 +969,7 @@ TEST_F(AcknowledgedChangeTest, CloseOfAggregateHoldsUntilOtherHostsOfItsSubnetAr
   flood.host_count = 16;
   run_for(3s);
   for (int index = 0; index < 16; ++index) {
-    id_ = submit_alert(make_alert(fmt::format("198.18.0.{}", index)))->incident.id;
+    id_ = submit_alert(make_alert(fmt::format("198.18.0.{}", index))).value().incident.id;
   }
   run_for(10s);
   // No host exceeds the threshold, and no 15 hosts dominate, so the detector finds the /24.
@@ -1008,7 +1014,7 @@ class PartitionedDuplicateTest : public AcknowledgedChangeTest {
     alert.actor = actor;
     ASSERT_TRUE(submit_alert(alert, 0));
     run_for(3s);
-    id_ = submit_alert(alert, 1)->incident.id;
+    id_ = submit_alert(alert, 1).value().incident.id;
     run_for(12s);
     ASSERT_TRUE(close_incident(1));
     run_for(2s);
@@ -1049,7 +1055,7 @@ TEST_P(ThreeManagerDuplicateTest, RestartDoesNotReinstallClosedRule) {
   run_for(4s);
   ASSERT_TRUE(submit_alert(make_alert(), 2));
   run_for(3s);
-  id_ = submit_alert(make_alert(), 1)->incident.id;
+  id_ = submit_alert(make_alert(), 1).value().incident.id;
   run_for(12s);
   ASSERT_TRUE(close_incident(1));
   run_for(2s);
@@ -1095,9 +1101,9 @@ TEST_P(PartitionedMergeTest, RestartOfOtherReplicaDoesNotReinstallClosedRule) {
   for (const int replica_index : {0, 1}) {
     for (int host_index = 0; host_index < GetParam(); ++host_index) {
       Alert alert = make_alert(fmt::format("198.18.0.{}", host_index));
-      id_ = submit_alert(alert, replica_index)->incident.id;
+      id_ = submit_alert(alert, replica_index).value().incident.id;
       alert.filter.vector = wire::VECTOR_ANY;
-      if (GetParam() == 1) id_ = submit_alert(alert, replica_index)->incident.id;
+      if (GetParam() == 1) id_ = submit_alert(alert, replica_index).value().incident.id;
     }
     run_for(10s);
   }
@@ -1136,9 +1142,9 @@ TEST_F(AcknowledgedChangeTest, EnforcerRestoresIncidentAndOverrideOfLostDisk) {
 TEST_F(AcknowledgedChangeTest, ChangesWithOneCopyApplyButAreNotConfirmed) {
   start_alliance();
   add_flow(kFromC, 2000);
-  EXPECT_TRUE(submit_alert(make_alert("198.18.1.1"))->outcome.is_confirmed());
+  EXPECT_TRUE(submit_alert(make_alert("198.18.1.1")).value().outcome.is_confirmed());
   kill_manager('a', 1);
-  EXPECT_TRUE(submit_alert(make_alert("198.18.2.1"))->outcome.is_confirmed());
+  EXPECT_TRUE(submit_alert(make_alert("198.18.2.1")).value().outcome.is_confirmed());
   network_.disconnect(get_node(0), {get_asn('a'), Role::kEnforcer, "0"});
   run_for(3s);
   const IncidentChange opened = submit_alert(make_alert()).value();
@@ -1146,7 +1152,7 @@ TEST_F(AcknowledgedChangeTest, ChangesWithOneCopyApplyButAreNotConfirmed) {
   id_ = opened.incident.id;
   run_for(1s);
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
-  EXPECT_FALSE(close_incident()->outcome.is_confirmed());
+  EXPECT_FALSE(close_incident().value().outcome.is_confirmed());
   run_for(1s);
   EXPECT_EQ(get_limited_links(), Names{});
 }
@@ -1159,7 +1165,7 @@ TEST_F(AcknowledgedChangeTest, ConfirmedAlertBeatsEarlierCloseWithWrongClock) {
   connect_replicas(false);
   network_.disconnect(get_node(1), enforcer);
   get_manager_loop('a', 0).set_wall_clock_offset(60s);
-  ASSERT_TRUE(close_incident()->outcome.is_confirmed());
+  ASSERT_TRUE(close_incident().value().outcome.is_confirmed());
   network_.connect(get_node(1), enforcer);
   const IncidentChange change = submit_alert(make_alert(), 1).value();
   EXPECT_TRUE(change.outcome.is_confirmed());

@@ -45,13 +45,13 @@ TEST_F(AlertTest, AlertWithoutVectorWidensIncidentWithoutGapInLimits) {
 
   Alert other_vector = make_alert();
   other_vector.filter.vector = wire::VECTOR_UDP;
-  EXPECT_EQ(submit_alert(other_vector)->incident.id, id_);
+  EXPECT_EQ(submit_alert(other_vector).value().incident.id, id_);
 }
 
 TEST_F(AlertTest, ReplyWaitsOneSecondForVector) {
   start_alliance();
   const TimePoint start_time = loop_.now();
-  EXPECT_TRUE(submit_alert(make_vectorless_alert())->incident.is_vector_pending);
+  EXPECT_TRUE(submit_alert(make_vectorless_alert()).value().incident.is_vector_pending);
   EXPECT_NEAR(to_seconds(loop_.now() - start_time), 1.1, 0.11);
 }
 
@@ -100,7 +100,7 @@ TEST_F(AlertTest, HostAlertBurstFitsRuleCapacity) {
   EXPECT_EQ(get_service().list_incidents().size(), 2);
   EXPECT_LT(measure_delivered_pps(carpet_flood, 2s), 200);
 
-  id_ = submit_alert(make_alert("198.18.2.7"))->incident.id;
+  id_ = submit_alert(make_alert("198.18.2.7")).value().incident.id;
   ASSERT_TRUE(close_incident());
   run_for(200ms);
   EXPECT_EQ(get_rules().size(), 1);
@@ -174,7 +174,7 @@ TEST_F(AlertTest, AlertEvictsOldestIdleIncident) {
   const CounterWatcher evictions("incident_evictions_total");
   start_alliance();
   open_incident();
-  const std::string oldest_id = submit_alert(make_alert("2001:db8::ffff"))->incident.id;
+  const std::string oldest_id = submit_alert(make_alert("2001:db8::ffff")).value().incident.id;
   run_for(10ms);
   for (int host = 0; host < 1022; ++host) {
     get_service().submit_alert(make_alert(fmt::format("2001:db8::{:x}", 4 * host)), nullptr);
@@ -183,7 +183,7 @@ TEST_F(AlertTest, AlertEvictsOldestIdleIncident) {
   run_for(9s);
   add_flow(kFromC, 2000, "198.18.0.2");
   run_for(2s);
-  ASSERT_EQ(submit_alert(make_alert())->incident.id, id_);
+  ASSERT_EQ(submit_alert(make_alert()).value().incident.id, id_);
   const Result<IncidentChange> change = submit_alert(make_alert("198.18.0.2"));
   ASSERT_TRUE(change) << change.error().message;
   EXPECT_TRUE(change->is_new);
@@ -270,7 +270,7 @@ TEST_F(DelayedRequestTest, ChangesLoseToLaterOnesOfReplicaThatIsDown) {
   Alert alert = make_alert();
   alert.version = get_version();
   alert.tolerated_rate = PacketRate{10};
-  EXPECT_EQ(submit_alert(alert, 1)->incident.findings.tolerated_pps(), 300);
+  EXPECT_EQ(submit_alert(alert, 1).value().incident.findings.tolerated_pps(), 300);
   EXPECT_TRUE(lift_link("d-edge"));
 }
 
@@ -279,7 +279,7 @@ TEST_F(DelayedRequestTest, CopiesOfOneChangeAreIdempotentAtEveryReplica) {
   alert.version = get_version();
   connect_replicas(false);
   network_.disconnect({get_asn('a'), Role::kManager, "1"}, {get_asn('a'), Role::kEnforcer, "0"});
-  EXPECT_EQ(submit_alert(alert, 0)->incident.id, submit_alert(alert, 1)->incident.id);
+  EXPECT_EQ(submit_alert(alert, 0).value().incident.id, submit_alert(alert, 1).value().incident.id);
   connect_replicas(true);
   EXPECT_TRUE(update_rate(200));
   EXPECT_TRUE(update_rate(200));

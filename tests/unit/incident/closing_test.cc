@@ -80,11 +80,11 @@ TEST_F(ClosingTest, CloseAppliesToMergedRecordThatClosingReplicaLacks) {
   });
   start_manager('a', 1);
   // Replica 1 is catching up, so it gives the alert a record of its own.
-  const IncidentView incident = submit_alert(make_alert(), 1)->incident;
+  const IncidentView incident = submit_alert(make_alert(), 1).value().incident;
   ASSERT_EQ(incident.id, id_);
   ASSERT_EQ(incident.merged_ids.size(), 1);
 
-  ASSERT_THAT(close_incident()->incident.merged_ids, testing::IsEmpty());
+  ASSERT_THAT(close_incident().value().incident.merged_ids, testing::IsEmpty());
   run_for(200ms);
   EXPECT_FALSE(get_service(1).get_incident(incident.merged_ids[0])->is_open());
   expect_limits_throughout({}, 5s);
@@ -96,7 +96,7 @@ TEST_F(ClosingTest, CloseAppliesToEarlierDuplicateAcrossPartition) {
   partition_replicas();
   open_incident();
   run_for(1s);
-  const std::string duplicate_id = submit_alert(make_alert(), 1)->incident.id;
+  const std::string duplicate_id = submit_alert(make_alert(), 1).value().incident.id;
   run_for(5s);
   ASSERT_TRUE(close_incident());
   run_for(200ms);
@@ -134,14 +134,14 @@ TEST_F(ClosingTest, DuplicateOrdersNothingUntilNewAlertIfClosingReplicaIsDown) {
   get_manager_loop('a', 1).set_wall_clock_offset(60s);
   open_incident();
   run_for(1s);
-  const std::string duplicate_id = submit_alert(make_alert(), 1)->incident.id;
+  const std::string duplicate_id = submit_alert(make_alert(), 1).value().incident.id;
   run_for(5s);
   ASSERT_TRUE(close_incident());
   run_for(200ms);
   kill_manager('a', 0);
   expect_limits_throughout({}, 30s);
 
-  ASSERT_EQ(submit_alert(make_alert(), 1)->incident.id, duplicate_id);
+  ASSERT_EQ(submit_alert(make_alert(), 1).value().incident.id, duplicate_id);
   run_for(500ms);
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
@@ -171,7 +171,7 @@ TEST_F(ClosingTest, CloseDoesNotApplyToLaterAlertAcrossPartition) {
   open_incident();
   ASSERT_TRUE(close_incident());
   run_for(1s);
-  id_ = submit_alert(make_alert(), 1)->incident.id;
+  id_ = submit_alert(make_alert(), 1).value().incident.id;
   connect_replicas(true);
   run_for(2s);
   EXPECT_TRUE(get_view().is_open());
@@ -200,7 +200,7 @@ TEST_P(CorrectedClockTest, CloseDoesNotApplyToLaterAlertAcrossPartition) {
   open_incident();
   ASSERT_TRUE(close_incident());
   run_for(1s);
-  id_ = submit_alert(make_alert(), 1)->incident.id;
+  id_ = submit_alert(make_alert(), 1).value().incident.id;
   stepped_loop.set_wall_clock_offset(0s);
   connect_replicas(true);
   run_for(2s);
@@ -213,7 +213,7 @@ INSTANTIATE_TEST_SUITE_P(Replicas, CorrectedClockTest, testing::Values(0, 1));
 TEST_F(ClosingTest, CloseAppliesToEarlierDuplicateAfterProcessRestart) {
   start_alliance();
   partition_replicas();
-  const std::string duplicate_id = submit_alert(make_alert(), 1)->incident.id;
+  const std::string duplicate_id = submit_alert(make_alert(), 1).value().incident.id;
   kill_manager('a', 1);
   open_incident();
   ASSERT_TRUE(close_incident());
@@ -228,12 +228,12 @@ TEST_F(ClosingTest, CloseAppliesToDuplicateFromBeforeReboot) {
   partition_replicas();
   // Like a reboot, the offset gives the two processes different clock epochs.
   get_manager_loop('a', 1).set_wall_clock_offset(1s);
-  const std::string duplicate_id = submit_alert(make_alert(), 1)->incident.id;
+  const std::string duplicate_id = submit_alert(make_alert(), 1).value().incident.id;
   kill_manager('a', 1);
   start_manager('a', 1);
   partition_replicas();
   open_incident();
-  ASSERT_THAT(close_incident()->incident.merged_ids, testing::IsEmpty());
+  ASSERT_THAT(close_incident().value().incident.merged_ids, testing::IsEmpty());
   ASSERT_NE(id_, duplicate_id);
   connect_replicas(true);
   run_for(2s);
@@ -252,7 +252,7 @@ TEST_F(ClosingTest, DuplicateWithoutVectorMergesAndClosesTheLimitingIncident) {
   run_for(10s);
   // Neither the flood nor its leases are visible to the duplicate.
   kill_managers('c');
-  id_ = submit_alert(alert, 1)->incident.id;
+  id_ = submit_alert(alert, 1).value().incident.id;
   connect_replicas(true);
   run_for(1s);
   EXPECT_EQ(get_service(1).list_incidents().size(), 1);

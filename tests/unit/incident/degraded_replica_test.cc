@@ -87,7 +87,7 @@ TEST_F(DegradedReplicaTest, FailedTakeoverFromSlowDriverIsNotRepeatedForAMinute)
          !replicas.precedes_local("0", derive_incident_id(alert.filter, *alert.version))) {
     alert.version = get_manager('a').get_registers().create_version();
   }
-  id_ = submit_alert(alert)->incident.id;
+  id_ = submit_alert(alert).value().incident.id;
   run_for(3s);
   int report_count = 0;
   network_.set_interceptor([&](const NodeId& sender, const NodeId&, wire::Envelope& message) {

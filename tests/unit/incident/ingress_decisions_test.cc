@@ -82,7 +82,7 @@ TEST_F(IngressDecisionTest, RevocationOutlastsMergeAndTakeover) {
   kill_manager('a', 0);
   add_flow(kFromC, 2000);
   run_for(3s);
-  id_ = submit_alert(make_alert(), 1)->incident.id;
+  id_ = submit_alert(make_alert(), 1).value().incident.id;
   run_for(3s);
   ASSERT_EQ(get_manager('c').get_orders().list_leases().at(0).incident_id(), id_);
   start_manager('a', 0);

@@ -29,7 +29,7 @@ TEST_F(InventedLeaseTest, IdsAreNotStoredAndDelayNoClose) {
   start_alliance();
   const Alert other = make_alert("198.18.9.1");
   invent_leases(other.filter, 1024);
-  const std::string other_id = submit_alert(other)->incident.id;
+  const std::string other_id = submit_alert(other).value().incident.id;
   run_for(1s);
   network_.set_interceptor([](const NodeId& sender, const NodeId&, wire::Envelope&) {
     return sender.asn != get_asn('d');
@@ -40,7 +40,7 @@ TEST_F(InventedLeaseTest, IdsAreNotStoredAndDelayNoClose) {
   ASSERT_EQ(get_limited_links(), Names{"c-edge"});
 
   const std::string flooded_id = std::exchange(id_, other_id);
-  EXPECT_THAT(close_incident()->incident.merged_ids, testing::IsEmpty());
+  EXPECT_THAT(close_incident().value().incident.merged_ids, testing::IsEmpty());
   id_ = flooded_id;
   ASSERT_TRUE(close_incident());
   run_for(200ms);

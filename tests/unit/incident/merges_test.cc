@@ -196,7 +196,7 @@ TEST_F(MergeTest, OverlappingIncidentsKeepTheirOwnRules) {
   add_flow(kFromC, 2000);
   open_incident({.filter = {make_alert().filter.destination}, .infers_vector = true});
   run_for(2s);
-  ASSERT_TRUE(submit_alert(make_alert(kSubnet))->is_new);
+  ASSERT_TRUE(submit_alert(make_alert(kSubnet)).value().is_new);
   expect_rule_throughout("c-edge 198.18.0.1/32", 30s);
 }
 
@@ -238,7 +238,7 @@ TEST_F(MergeTest, ToleratedRateOfJoiningAlertTakesEffect) {
   run_for(3s);
   alert = make_alert();
   alert.tolerated_rate = PacketRate{50};
-  EXPECT_EQ(submit_alert(alert)->incident.findings.tolerated_pps(), 50);
+  EXPECT_EQ(submit_alert(alert).value().incident.findings.tolerated_pps(), 50);
   run_for(5s);
   ASSERT_THAT(get_rules(), testing::Not(IsEmpty()));
   for (const Rule& rule : get_rules()) EXPECT_LT(rule.rate.pps, 70);
@@ -568,7 +568,7 @@ TEST_F(MergeTest, CloseSparesUnknownIncidentOfAllVectorsWhoseLeaseWasAdopted) {
   open_incident();
   open_incident(make_alert(kSubnet));
   connect_replicas(false);
-  const std::string host_id = submit_alert(make_alert_without_vector(), 1)->incident.id;
+  const std::string host_id = submit_alert(make_alert_without_vector(), 1).value().incident.id;
   for (int step = 0; step < 200 && get_view().findings.limits_size() < 3; ++step) run_for(50ms);
   ASSERT_TRUE(close_incident());
   run_for(5s);
@@ -604,7 +604,7 @@ TEST_F(MergeTest, WidenedHostOutlivesCloseOfItsFormerIncident) {
   start_alliance();
   open_incident(make_alert(kSubnet));
   ASSERT_TRUE(submit_alert(make_alert()));
-  const std::string host_id = submit_alert(make_alert_without_vector())->incident.id;
+  const std::string host_id = submit_alert(make_alert_without_vector()).value().incident.id;
   ASSERT_NE(host_id, id_);
   ASSERT_TRUE(close_incident());
   run_for(5s);
@@ -1037,10 +1037,10 @@ TEST_F(MergeTest, WideningOfOlderIncidentTakesNoHostOutOfItsPrefix) {
   start_alliance();
   open_incident(make_udp_alert(kHost));
   open_incident();
-  const std::string prefix_id = submit_alert(make_alert(kSubnet))->incident.id;
+  const std::string prefix_id = submit_alert(make_alert(kSubnet)).value().incident.id;
   ASSERT_TRUE(submit_alert(make_alert_without_vector()));
   EXPECT_EQ(get_view().id, prefix_id);
-  const std::string wider_id = submit_alert(make_alert("198.18.0.0/22"))->incident.id;
+  const std::string wider_id = submit_alert(make_alert("198.18.0.0/22")).value().incident.id;
   EXPECT_EQ(get_view().id, wider_id);
 }
 

@@ -41,7 +41,7 @@ TEST_F(IncidentTest, AlertsAreIdempotentUntilClose) {
   EXPECT_EQ(get_named_links(1), Names{"c-edge"});
 
   run_for(90s);
-  EXPECT_FALSE(close_incident(1)->incident.is_open());
+  EXPECT_FALSE(close_incident(1).value().incident.is_open());
   run_for(200ms);
   EXPECT_EQ(get_view(1).findings.limits().at(0).status().state(), wire::LEASE_STATE_WITHDRAWN);
   expect_limits_throughout({}, 3s);
@@ -64,7 +64,7 @@ TEST_F(IncidentTest, AlertIsNotAcknowledgedWithFullDisk) {
   run_for(1s);
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
   disk.is_full = false;
-  EXPECT_EQ(submit_alert(make_alert())->copy_count, 2);
+  EXPECT_EQ(submit_alert(make_alert()).value().copy_count, 2);
   EXPECT_EQ(get_service(1).list_incidents().size(), 1);
 }
 
@@ -75,7 +75,7 @@ TEST_F(IncidentTest, IsolatedReplicaSendsClientToAnother) {
     return sender != NodeId{get_asn('a'), Role::kManager, "0"};
   });
   EXPECT_EQ(submit_alert(make_alert()).error().code, ErrorCode::kUnavailable);
-  EXPECT_EQ(submit_alert(make_alert(), 1)->copy_count, 1);
+  EXPECT_EQ(submit_alert(make_alert(), 1).value().copy_count, 1);
 }
 
 TEST_F(IncidentTest, DuplicatesMergeAndCloseTogether) {
@@ -83,7 +83,7 @@ TEST_F(IncidentTest, DuplicatesMergeAndCloseTogether) {
   add_flow(kFromC, 2000);
   partition_replicas();
   open_incident();
-  const std::string duplicate_id = submit_alert(make_alert(), 1)->incident.id;
+  const std::string duplicate_id = submit_alert(make_alert(), 1).value().incident.id;
   EXPECT_NE(duplicate_id, id_);
   run_for(1s);
   connect_replicas(true);

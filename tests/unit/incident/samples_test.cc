@@ -158,7 +158,7 @@ TEST_F(IncidentTest, InfersVectorBeforeReply) {
   run_for(90s);
   ASSERT_EQ(get_rules().size(), 1);
   EXPECT_EQ(get_rules()[0].match.filter.vector, wire::VECTOR_DNS_RESPONSE);
-  EXPECT_EQ(submit_alert(alert, 1)->incident.id, id_);
+  EXPECT_EQ(submit_alert(alert, 1).value().incident.id, id_);
 }
 
 }  // namespace

@@ -228,7 +228,7 @@ class IsolatedStandbyTest : public StoredFindingsTest {
 };
 
 TEST_F(IsolatedStandbyTest, KeepsFindingsOfCloseThatItMissed) {
-  const IncidentView closed = close_incident()->incident;
+  const IncidentView closed = close_incident().value().incident;
   run_for(15s);
   end_isolation();
   expect_flood_points(*closed.closed_at);
