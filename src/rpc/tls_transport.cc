@@ -9,6 +9,7 @@
 #include "rpc/heartbeat_schedule.h"
 #include "rpc/inbound_handshakes.h"
 #include "rpc/peer_dialer.h"
+#include "rpc/revocation_exchange.h"
 #include "rpc/transport_metrics.h"
 
 namespace bifrost {
@@ -151,7 +152,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     spdlog::info("applied a revocation list with {} certificates", list.serial_numbers.size());
     if (is_own_certificate_revoked()) spdlog::error("this node's certificate is revoked");
     for (const ConnectionPointer& connection : list_established_connections()) {
-      send_revocation_list(*connection, list);
+      revocation_exchange_.send_list(*connection, list);
       close_if_revoked(*connection);
     }
   }
@@ -246,28 +247,8 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   }
 
   void handle_revocation_list(PeerConnection& connection, wire::RevocationList& message) override {
-    const Certificate ca_certificate{std::move(*message.mutable_ca_certificate())};
-    if (revocations_.has_list(ca_certificate, message.list()) ||
-        !trust_store_.has_ca(ca_certificate)) {
-      return;
-    }
-    const auto list = verify_revocation_list(ca_certificate, std::move(*message.mutable_list()));
-    list ? add_revocation_list(*list) : connection.close(list.error().message);
-  }
-
-  // Probes and enforcers accept only their own member's certificates.
-  void send_revocation_list(PeerConnection& connection, const RevocationList& list) const {
-    const bool is_own = std::ranges::count(credentials_.ca_certificates, list.ca_certificate) > 0;
-    if (is_own || (connection.get_peer().node.role == Role::kManager &&
-                   trust_store_.has_ca(list.ca_certificate))) {
-      connection.send_revocation_list(list);
-    }
-  }
-
-  void send_revocation_lists(PeerConnection& connection) const {
-    for (const auto& [ca_certificate, lists] : revocations_.get_lists()) {
-      for (const RevocationList& list : lists) send_revocation_list(connection, list);
-    }
+    if (const auto list = revocation_exchange_.receive_list(connection, message))
+      add_revocation_list(*list);
   }
 
   void handle_close(PeerConnection& connection, const std::string& cause) override {
@@ -420,7 +401,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     peer.last_reply_time = loop_.now();
     inbound_handshakes_.remove_connection(connection);
     if (!connection.uses_context(*context_)) connection.send_certificate_update(credentials_.node);
-    send_revocation_lists(connection);
+    revocation_exchange_.send_all_lists(connection);
     spdlog::info("connected to {}, certificate serial number {}", node,
                  connection.get_peer().serial_number.hex);
     dispatch_connection_change(node, true);
@@ -449,7 +430,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     send_heartbeats();
     if (!heartbeats_.is_tick_of(kRevocationResendInterval)) return;
     for (const auto& [node, peer] : peers_) {
-      if (peer.connection) send_revocation_lists(*peer.connection);
+      if (peer.connection) revocation_exchange_.send_all_lists(*peer.connection);
     }
   }
 
@@ -504,6 +485,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   TrustedMembers other_members_;
   RevocationStore revocations_{loop_};
   TrustStore trust_store_{revocations_};
+  RevocationExchange revocation_exchange_{revocations_, trust_store_, credentials_};
   std::unique_ptr<TcpListener> listener_;
   std::unique_ptr<DatagramPort> datagram_port_;  // Of a manager. Outlives the connections.
   InboundHandshakes inbound_handshakes_{loop_};

@@ -8,6 +8,7 @@
 #include "common/metrics.h"
 #include "common/protocol_limits.h"
 #include "common/text.h"
+#include "incident/leasing/order_timing.h"
 #include "incident/leasing/reported_status.h"
 #include "lease/lease.h"
 #include "lease/lease_table.h"
@@ -17,13 +18,8 @@
 namespace bifrost {
 namespace {
 
-constexpr Duration kOrderTimeout = 2s;
-constexpr Duration kMaxNonceAge = kNonceLifetime - kOrderTimeout;
 // Another replica of the member may learn of an order's result this much later.
 constexpr Duration kMaxReportLag = 1s;
-constexpr Duration kMinRetryDelay = 20ms;
-constexpr Duration kMaxRetryDelay = 2s;
-constexpr Duration kDeclinedRetryDelay = 10s;
 // If an unknown duplicate's lease ends early, another replica has probably closed that duplicate.
 // The close gets this long to arrive before the limit is ordered again.
 constexpr Duration kCloseArrivalDelay = 3s;
@@ -36,11 +32,6 @@ constexpr double kMinHighRateRaisePps = 100;
 // Likewise, each percent that it has too much overloads the victim.
 constexpr double kMinHighRateReductionFactor = 1.03;
 constexpr Duration kMinRateChangeInterval = 2s;
-// Clocks drift by up to 1,000 ppm during the age of an alert, and again during that of a close.
-constexpr int kAlertAgeDriftDivisor = 500;
-constexpr size_t kInitialEvidenceCount = 64;
-constexpr size_t kMaxEvidenceCount = 1024;
-constexpr int kMaxTimeoutExponent = 2;
 constexpr size_t kMaxLeasesPerMember = 1024;
 // Each other replica, and each lost disk, can leave one duplicate that this replica lacks.
 constexpr size_t kMaxAdoptedIdsPerMember = 8;
@@ -60,11 +51,6 @@ bool needs_update(const TrackedLease& lease, const wire::Limit& limit) {
          has_changed(old.classes().retransmitted_pps(), limit.classes().retransmitted_pps(),
                      kMinClassReductionFactor) ||
          old.placement() != limit.placement() || old.is_dry_run() != limit.is_dry_run();
-}
-
-void end_lease(TrackedLease& lease, wire::LeaseState state, TimePoint now) {
-  if (lease.is_in_force()) lease.state_time = now;
-  if (lease.status) lease.status->set_state(state);
 }
 
 void record_own_count(const DirectedLink& link, TrackedLease& lease) {
@@ -451,162 +437,6 @@ LeaseController::Action LeaseController::select_action(const LeaseKey& key,
     is_due |= now >= lease.last_order_time + kMinRateChangeInterval;
   }
   return is_due ? Action::kOrder : Action::kNone;
-}
-
-void LeaseController::send_order(Asn asn, const std::string& incident_id, OrderPlan plan,
-                                 const DesiredLimits& desired) {
-  const TimePoint now = loop_.now();
-  const auto get_limit = [&](const LeaseKey& key) -> const DesiredLimit& {
-    return desired.at({key.link, key.rule});
-  };
-  std::ranges::stable_sort(plan.limits, std::greater<>{},
-                           [&](const LeaseKey& key) { return get_limit(key).get_peak_pps(); });
-  wire::Request request;
-  request.set_priority(wire::PRIORITY_ORDER);
-  request.set_incident_id(incident_id);
-  wire::Order& order = *request.mutable_order();
-  order.set_incident_id(incident_id);
-  order.set_target_asn(asn.value);
-  order.set_revocation_id(members_[asn].revocation_id);
-  // Without a nonce, the order only asks for the state of its leases.
-  if (members_[asn].nonce_time >= now - kMaxNonceAge) order.set_nonce(members_[asn].nonce);
-  if (plan.is_one_way) {
-    const Duration age = now - members_[asn].nonce_arrival_time;
-    order.set_nonce(members_[asn].nonce);
-    order.set_nonce_age_ms(to_milliseconds(age - age / kAlertAgeDriftDivisor));
-  }
-  members_[asn].has_refused_query = false;
-  *order.mutable_merged_incident_ids() = list_other_ids(incident_id);
-  if (const auto alert = encode_latest_alert()) *order.mutable_latest_alert() = *alert;
-  for (const LeaseKey& key : plan.limits) {
-    const DesiredLimit& limit = get_limit(key);
-    *order.add_limits() = build_limit_order(key, limit, now);
-    if (limit.limit.classes().verified_pps() > 0 && !verified_sources_.addresses().empty()) {
-      *order.mutable_verified_sources() = verified_sources_;
-    }
-  }
-  for (const LeaseKey& key : plan.withdrawals) {
-    TrackedLease& lease = leases_.at(key);
-    order.add_withdrawn_lease_ids(lease.status->lease_id());
-    lease.next_withdrawal_time = now + kMaxRetryDelay;
-  }
-  members_[asn].has_order_in_flight = true;
-  requester_.send_request(
-      std::move(request),
-      {.targets = {asn},
-       .reference = {now},
-       .timeout = std::max(kOrderTimeout * (1 << members_[asn].timeout_count), min_order_timeout_)},
-      guard_.wrap_callback([this, plan, now](Asn responder, const wire::Answer& answer) {
-        handle_answer(responder, plan, answer.order(), now);
-      }),
-      guard_.wrap_callback([this, asn, plan](const std::vector<MemberFailure>& failures) {
-        handle_completion(asn, plan, failures);
-      }));
-}
-
-wire::LimitOrder LeaseController::build_limit_order(const LeaseKey& key, const DesiredLimit& limit,
-                                                    TimePoint now) {
-  TrackedLease& lease = leases_.at(key);
-  lease.requested = limit.limit;
-  lease.requested.set_lacks_flood(limit.is_manual && lease.flood_time < now - kLimitHoldTime);
-  wire::LimitOrder order;
-  order.set_lifetime_ms(to_milliseconds(kDefaultLeaseLifetime));
-  set_ordered_limit(order, lease.requested);
-  if (!lease.is_held() && limit.evidence != nullptr) {
-    SampleSet evidence{select_evenly(limit.evidence->samples, lease.failure_count == 0
-                                                                  ? kInitialEvidenceCount
-                                                                  : kMaxEvidenceCount)};
-    evidence.widen_errors(*limit.evidence);
-    *order.mutable_evidence() = evidence.encode_batch(now);
-    for (const std::string& id :
-         limit.replaceable_lease_ids | std::views::take(kMaxReplaceableLeaseCount)) {
-      order.add_replaceable_lease_ids(id);
-    }
-  }
-  // The order counts as failed until its answer says otherwise.
-  lease.last_order_time = now;
-  lease.next_order_time =
-      now + std::min(kMaxRetryDelay, kMinRetryDelay * (1 << std::min(lease.failure_count++, 16)));
-  return order;
-}
-
-void LeaseController::handle_answer(Asn asn, const OrderPlan& plan, const wire::OrderAnswer& answer,
-                                    TimePoint order_time) {
-  MemberState& member = members_[asn];
-  member.last_answer_time = loop_.now();
-  if (loop_.now() - order_time < kOrderTimeout / 2) member.timeout_count = 0;
-  member.store_nonce(answer.nonce(), loop_.now());
-  if (std::cmp_not_equal(answer.leases_size(), plan.limits.size() + plan.withdrawals.size())) {
-    return;
-  }
-  auto status = answer.leases().begin();
-  for (const LeaseKey& key : plan.limits) record_order_result(key, *status++, order_time);
-  for (const LeaseKey& key : plan.withdrawals) {
-    if ((status++)->state() != wire::LEASE_STATE_REFUSED) {
-      end_lease(leases_.at(key), wire::LEASE_STATE_WITHDRAWN, loop_.now());
-      spdlog::info("incident {}: withdrew the limit at {} link {}", incident_id_, asn, key.link.id);
-    }
-  }
-  if (plan.withdrawals.empty()) return;
-  // The withdrawals may have made room for the limits that replace them.
-  for (auto& [key, lease] : lease_set_.find_member_leases(asn)) {
-    if (lease.is_refused_for(wire::REFUSAL_CAPACITY)) lease.next_order_time = loop_.now();
-  }
-}
-
-void LeaseController::record_order_result(const LeaseKey& key, wire::LeaseStatus status,
-                                          TimePoint order_time) {
-  TrackedLease& lease = leases_.at(key);
-  if (parse_key(key.link.asn, status) != key) {
-    status.set_incident_id(key.incident_id);
-    *status.mutable_limit() = lease.requested;
-  }
-  const bool is_refused = status.state() == wire::LEASE_STATE_REFUSED;
-  // A refused renewal leaves the lease as it was, unless the member no longer knows it.
-  const bool is_unknown =
-      status.refusal() == wire::REFUSAL_INSUFFICIENT_EVIDENCE ||
-      (status.refusal() == wire::REFUSAL_FORBIDDEN && status.expires_in_ms() == 0);
-  if (!is_refused || !lease.is_held() || is_unknown) {
-    record_status(key, status, order_time);
-  }
-  if (lease.is_held() && !is_refused) {
-    // The member ignores an order whose nonce is older than that of another driver's order, and
-    // answers with the lease as it is. The difference makes this driver order again.
-    if (status.has_requested_pps() &&
-        std::abs(status.requested_pps() - lease.requested.rate_pps()) > kMinRuleRate.pps) {
-      lease.requested = lease.status->limit();
-    }
-    lease.failure_count = 0;
-    lease.next_order_time = order_time + std::clamp((lease.expiry_time - order_time) / 3,
-                                                    Duration(1s), kLeaseRenewalInterval);
-  } else if (lease.is_declined()) {
-    // An approval or a free rule can end these at any time.
-    const bool is_transient =
-        status.state() == wire::LEASE_STATE_REVOKED || status.refusal() == wire::REFUSAL_CAPACITY;
-    lease.next_order_time = order_time + (is_transient ? kMaxRetryDelay : kDeclinedRetryDelay);
-  }
-}
-
-void LeaseController::handle_completion(Asn asn, const OrderPlan& plan,
-                                        const std::vector<MemberFailure>& failures) {
-  members_[asn].has_order_in_flight = false;
-  for (const MemberFailure& failure : failures) {
-    static auto& counter =
-        get_counter("incident_unanswered_orders_total", "Orders that no member answered.");
-    counter.Increment();
-    // A slow member must be given the time to finish, or every retry starts over.
-    if (int& count = members_[asn].timeout_count; failure.reason == wire::FAILURE_REASON_TIMEOUT) {
-      count = std::min(count + 1, kMaxTimeoutExponent);
-    }
-    spdlog::warn("incident {}: order to {} failed: {} {}", incident_id_, asn,
-                 to_string(failure.reason), failure.detail);
-    for (const LeaseKey& key : plan.limits) {
-      TimePoint& next_order_time = leases_.at(key).next_order_time;
-      next_order_time =
-          std::max(next_order_time, loop_.now() + std::min(failure.retry_after, kMaxRetryDelay));
-    }
-  }
-  on_change_();
 }
 
 void LeaseController::add_limits(wire::IncidentFindings& findings) const {

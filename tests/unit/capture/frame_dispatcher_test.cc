@@ -370,8 +370,8 @@ TEST(FrameDispatcher, ReportsMissingTunnelSequenceNumbersAsAGap) {
 }
 
 std::vector<uint32_t> list_numbers(uint32_t first, uint32_t count, uint32_t step = 1) {
-  std::vector<uint32_t> numbers;
-  for (uint32_t index = 0; index < count; ++index) numbers.push_back(first + index * step);
+  std::vector<uint32_t> numbers(count);
+  for (uint32_t index = 0; index < count; ++index) numbers[index] = first + index * step;
   return numbers;
 }
 
