@@ -54,5 +54,6 @@ seemed to carry the flood and the prefix was limited. The hosts are now found in
 
 Six seeds miss a small entry whose flood the profile and its link's ceiling have learned. Letting a signature with only provisional matches condemn
 every link should name them, but was not played: it would also cut a service that is under 10 minutes old to 1 pps on its own link, once a flood copies it elsewhere.
+The exception is a signature of the victim's own prefix on another member's link, where such a service is unlikely. That names `backlog` 556031 and `visibility` 230204979.
 
 Each remaining seed has its cause in `tests/simulation/failed_schedules.json`.

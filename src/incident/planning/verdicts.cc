@@ -36,6 +36,22 @@ bool may_be_new_client_acks(const SampleStream& stream, const ConfirmedEntry& en
   return entry.traffic[group_index].sample_count <= 2 * syn_count;
 }
 
+// Provisional matches make a signature doubtful, because they may be a new service. A service in
+// the victim's own prefix does not reach it through another member's link, as forged sources do.
+TrafficGroup adapt_group(const PlanInput& input, const DirectedLink& link, TrafficGroup group) {
+  const auto& rounds = input.streams.front()->window.get_rounds();
+  const std::vector<Prefix>& sources = group.filter.pattern.sources;
+  const auto is_own = [&](const Prefix& source) {
+    return source.contains(group.filter.destination);
+  };
+  const bool has_complete_profile = group.ceiling_pps.has_value();
+  if (!rounds.empty() && link.asn != rounds.back().result->get_origin() && has_complete_profile &&
+      group.normal_pps == 0 && !sources.empty() && std::ranges::all_of(sources, is_own)) {
+    group.needs_link_evidence = false;
+  }
+  return group;
+}
+
 int get_verdict_rank(wire::Verdict verdict) {
   return verdict == wire::VERDICT_FLOOD ? 2 : verdict == wire::VERDICT_UNDECIDED ? 1 : 0;
 }
@@ -241,7 +257,8 @@ Assessment assess_group(const PlanInput& input, const DirectedLink& link,
   }
   const RuleLayers layers = select_rule_layers(input, link, groups, group, assessment.traffic);
   const FloodFigures figures = get_rule_figures(input, link, group, layers, assessment.traffic);
-  assessment.decision = decide_limit(assessment.traffic, group, figures, layers);
+  assessment.decision =
+      decide_limit(assessment.traffic, adapt_group(input, link, group), figures, layers);
   add_traversing_shares(input, link, figures, layers, assessment);
   return assessment;
 }
