@@ -254,6 +254,13 @@ void EntryRates::add_round(const EvidenceWindow& window, const RoundOutcome& out
   for (const auto& [link, pps] : counted_pps) {
     if (outcome.result->find_member(link.asn) == nullptr) continue;
     const LinkObservation* observation = outcome.result->find_link(link);
+    // A mean that was inherited in a flood's first seconds would outweigh 10 s of the full flood.
+    if (const auto inherited = past_.links.find(link);
+        past_.duration_s == 0 && inherited != past_.links.end() && observation != nullptr &&
+        !observation->has_transit() &&
+        2 * inherited->second.packet_count < pps * inherited->second.extra_s) {
+      past_.links.erase(inherited);
+    }
     LinkTally& counts = tally.links[link];
     double count =
         tally.duration_s * (observation == nullptr
