@@ -22,6 +22,7 @@ constexpr int64_t kProbeThreadCount = 2;
 constexpr int64_t kManagerBytes = 12 * kMebibyte;
 constexpr int64_t kManagerBytesPerMember = 2 << 10;
 constexpr int64_t kProbeBytes = 5 * kMebibyte;
+constexpr int64_t kFurtherLinkBytes = kMebibyte / 2;  // In another link's process.
 constexpr int64_t kEnforcerAndRouterBytes = 6 * kMebibyte;
 constexpr double kDigestBytesPerPacket = 2.5;
 constexpr int64_t kSpareDescriptorCount = 256;
@@ -106,6 +107,7 @@ Resources estimate_resources(const Scenario& scenario, const HostList& hosts) {
         network.manager_count * (kManagerBytes + kManagerBytesPerMember * std::ssize(host_indexes));
   }
   const std::vector<double> peak_rates = compute_peak_rates(scenario);
+  const std::map<NodeId, std::string> process_names = assign_probe_processes(scenario);
   std::map<Asn, int64_t> connection_counts;
   for (size_t index = 0; index < scenario.links.size(); ++index) {
     const LinkSpec& link = scenario.links[index];
@@ -116,9 +118,11 @@ Resources estimate_resources(const Scenario& scenario, const HostList& hosts) {
           3 + scenario.get_network(link.get_far_asn(end.asn)).manager_count;
       needed.descriptor_count = std::max(needed.descriptor_count, connection_counts[end.asn]);
       if (!end.has_probe) continue;
-      needed.thread_count += kProbeThreadCount;
-      needed.memory_bytes += kProbeBytes + std::llround(peak_rates[index] * kDigestBytesPerPacket *
-                                                        to_seconds(kBucketLifetime));
+      const bool has_process = process_names.at({end.asn, Role::kProbe, link.id}) == link.id;
+      needed.thread_count += has_process ? kProbeThreadCount : 0;
+      needed.memory_bytes +=
+          (has_process ? kProbeBytes : kFurtherLinkBytes) +
+          std::llround(peak_rates[index] * kDigestBytesPerPacket * to_seconds(kBucketLifetime));
     }
   }
   needed.descriptor_count += kSpareDescriptorCount;

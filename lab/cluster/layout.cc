@@ -13,6 +13,7 @@
 namespace bifrost::lab {
 namespace {
 
+constexpr size_t kMaxLinksPerProbe = 512;
 // Each network has a listening address and then a source address.
 constexpr uint32_t kAddressBlockSize = 8192;
 static_assert(2 * (kMaxNetworkCount + 1) <= kAddressBlockSize);
@@ -150,9 +151,40 @@ Result<HostList> load_host_list(const Path& path, const std::string& local_name)
 
 std::vector<const NodeLayout*> NetworkLayout::list_nodes() const {
   std::vector<const NodeLayout*> nodes = {&enforcer};
-  for (const auto& [link, probe] : probes) nodes.push_back(&probe);
+  for (const auto& [link, probe] : probes) {
+    if (probe.process_name == link) nodes.push_back(&probe);
+  }
   for (const NodeLayout& manager : managers) nodes.push_back(&manager);
   return nodes;
+}
+
+std::vector<const NodeLayout*> NetworkLayout::list_served_probes(const NodeLayout& probe) const {
+  std::vector<const NodeLayout*> served_probes;
+  for (const auto& [link, other] : probes) {
+    if (other.process_name == probe.process_name) served_probes.push_back(&other);
+  }
+  return served_probes;
+}
+
+std::map<NodeId, std::string> assign_probe_processes(const Scenario& scenario) {
+  std::set<NodeId> fault_targets;
+  for (const FaultSpec& fault : scenario.faults)
+    fault_targets.insert(fault.nodes.begin(), fault.nodes.end());
+  std::map<NodeId, std::string> process_names;
+  std::map<Asn, std::vector<std::string>> shared_links;
+  for (const LinkSpec& link : scenario.links) {
+    for (const LinkEnd& end : link.ends) {
+      if (!end.has_probe) continue;
+      const NodeId probe{end.asn, Role::kProbe, link.id};
+      process_names[probe] = link.id;
+      if (!scenario.has_shared_probes || fault_targets.contains(probe)) continue;
+      std::vector<std::string>& links = shared_links[end.asn];
+      if (links.size() == kMaxLinksPerProbe) links.clear();
+      links.push_back(link.id);
+      process_names[probe] = links.front();
+    }
+  }
+  return process_names;
 }
 
 std::vector<const NetworkLayout*> Layout::list_local_networks() const {
@@ -204,6 +236,8 @@ Result<Layout> create_layout(const Scenario& scenario, LabPaths paths, HostList 
     BIFROST_TRY(allocate_endpoints(scenario.get_network(asn),
                                    host_ports.empty() ? nullptr : &host_ports[host_index], layout));
   }
+  for (const auto& [probe, process_name] : assign_probe_processes(scenario))
+    layout.networks.at(probe.asn).probes.at(probe.name).process_name = process_name;
   return layout;
 }
 

@@ -47,6 +47,9 @@ struct NodeLayout {
   Endpoint metrics;
   Endpoint api;                   // Managers on this host only.
   std::array<Endpoint, 2> feeds;  // Probes only. Indexed by Direction.
+  // Probes only: the name of the probe whose process serves this link. If that is another one,
+  // nothing listens at `tls` and `metrics`.
+  std::string process_name;
 };
 
 struct NetworkLayout {
@@ -60,7 +63,10 @@ struct NetworkLayout {
   std::map<std::string, NodeLayout> probes;  // By link.
   std::vector<const LinkSpec*> links;
 
+  // Returns the nodes that have a process.
   std::vector<const NodeLayout*> list_nodes() const;
+  // Returns the probes that the process of `probe` serves.
+  std::vector<const NodeLayout*> list_served_probes(const NodeLayout& probe) const;
 };
 
 // Several labs share a machine without port collisions: each reserves a block of 127.0.0.0/8, in
@@ -75,6 +81,10 @@ struct Layout {
 
   std::vector<const NetworkLayout*> list_local_networks() const;
 };
+
+// Returns NodeLayout::process_name for each probe. With `has_shared_probes`, only the target of a
+// fault keeps a process of its own.
+std::map<NodeId, std::string> assign_probe_processes(const Scenario& scenario);
 
 // Returns the index of each network's host. The hosts get similar numbers of processes.
 std::map<Asn, size_t> assign_hosts(const Scenario& scenario, const HostList& hosts);

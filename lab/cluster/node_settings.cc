@@ -66,8 +66,16 @@ void add_manager_settings(const Scenario& scenario, const NetworkLayout& network
       entry["peer_asn"] = link->get_far_asn(network.asn).value;
       entry["circuit_id"] = link->id;
     }
-    if (network.probes.contains(link->id))
-      entry["probe"] = to_string(network.probes.at(link->id).tls);
+    if (network.probes.contains(link->id)) {
+      const NodeLayout& probe = network.probes.at(link->id);
+      if (!scenario.has_shared_probes) {
+        entry["probe"] = to_string(probe.tls);
+      } else {
+        entry["probes"] = Json::array({probe.process_name});
+        if (probe.process_name == link->id)
+          config["probes"].push_back({{"name", link->id}, {"address", to_string(probe.tls)}});
+      }
+    }
     config["links"].push_back(entry);
   }
   // The gate is the default, and commit 3ceab89 rejects the setting.
@@ -79,17 +87,44 @@ void add_manager_settings(const Scenario& scenario, const NetworkLayout& network
   config["policy"].merge_patch(scenario.get_network(network.asn).policy);
 }
 
-void add_probe_settings(const Scenario& scenario, const NodeLayout& node, const ProbeSizing& sizing,
-                        Json& config) {
-  const double peak_pps = sizing.peak_rates[scenario.link_indexes.at(node.id.name)];
-  if (sizing.sync_interval_s > 1) config["sync_interval_s"] = sizing.sync_interval_s;
-  config["link_rate_pps"] = std::llround(std::max(kMinLinkRatePps, peak_pps));
-  const LinkEnd& end = *scenario.get_link(node.id.name).find_end(node.id.asn);
-  if (end.memory_limit_bytes) config["memory_limit_bytes"] = *end.memory_limit_bytes;
+// `table` is the root of a probe with one link, or else an entry of its [[links]].
+void add_link_sizing(const Scenario& scenario, const NodeId& probe, const ProbeSizing& sizing,
+                     Json& table) {
+  const double peak_pps = sizing.peak_rates[scenario.link_indexes.at(probe.name)];
+  table["link_rate_pps"] = std::llround(std::max(kMinLinkRatePps, peak_pps));
+  const LinkEnd& end = *scenario.get_link(probe.name).find_end(probe.asn);
+  if (end.memory_limit_bytes) table["memory_limit_bytes"] = *end.memory_limit_bytes;
+}
+
+Json make_feed_input(const NodeLayout& probe, Direction direction) {
+  return {{"type", "pcap_stream"},
+          {"direction", to_string(direction)},
+          {"listen", to_string(probe.feeds[direction])}};
+}
+
+void add_shared_link(const Scenario& scenario, const NodeLayout& probe, const ProbeSizing& sizing,
+                     Json& config) {
+  Json link = {{"id", probe.id.name}};
+  add_link_sizing(scenario, probe.id, sizing, link);
   for (const Direction direction : {wire::DIRECTION_IN, wire::DIRECTION_OUT}) {
-    config["inputs"].push_back({{"type", "pcap_stream"},
-                                {"direction", to_string(direction)},
-                                {"listen", to_string(node.feeds[direction])}});
+    Json input = make_feed_input(probe, direction);
+    input["name"] = fmt::format("feed-{}", probe.feeds[direction].port);
+    link["inputs"].push_back(input["name"]);
+    config["inputs"].push_back(std::move(input));
+  }
+  config["links"].push_back(std::move(link));
+}
+
+void add_probe_settings(const Scenario& scenario, const NetworkLayout& network,
+                        const NodeLayout& node, const ProbeSizing& sizing, Json& config) {
+  if (sizing.sync_interval_s > 1) config["sync_interval_s"] = sizing.sync_interval_s;
+  if (scenario.has_shared_probes) {
+    for (const NodeLayout* probe : network.list_served_probes(node))
+      add_shared_link(scenario, *probe, sizing, config);
+  } else {
+    add_link_sizing(scenario, node.id, sizing, config);
+    config["inputs"] = {make_feed_input(node, wire::DIRECTION_IN),
+                        make_feed_input(node, wire::DIRECTION_OUT)};
   }
   const Json& detector = scenario.get_network(node.id.asn).detector;
   config["detector"]["enabled"] = detector.is_object();
@@ -120,7 +155,8 @@ std::string format_toml_document(const Json& root) {
 ProbeSizing compute_probe_sizing(const Scenario& scenario, const Layout& layout) {
   int64_t probe_count = 0;
   for (const NetworkLayout* network : layout.list_local_networks()) {
-    probe_count += std::ssize(network->probes);
+    probe_count += std::ranges::count(network->list_nodes(), Role::kProbe,
+                                      [](const NodeLayout* node) { return node->id.role; });
   }
   const double sync_rate =
       std::min(kMaxSyncsPerSecond, kMaxSyncsPerCoreSecond * count_available_cores());
@@ -144,7 +180,7 @@ std::string format_node_config(const Scenario& scenario, const NetworkLayout& ne
       add_manager_settings(scenario, network, node, config);
       break;
     case Role::kProbe:
-      add_probe_settings(scenario, node, sizing, config);
+      add_probe_settings(scenario, network, node, sizing, config);
       break;
     case Role::kEnforcer:
       config["dataplane"] = {{"type", "socket"},

@@ -320,10 +320,6 @@ Json Supervisor::describe_node(const NodeLayout& node) const {
     entry["api_url"] = fmt::format("http://{}", node.api);
     entry["token_file"] = paths.get_token_file(node.id.asn);
     entry["read_only_token_file"] = paths.get_read_only_token_file(node.id.asn);
-  } else if (node.id.role == Role::kProbe) {
-    entry["link"] = node.id.name;
-    entry["feed_in"] = to_string(node.feeds[wire::DIRECTION_IN]);
-    entry["feed_out"] = to_string(node.feeds[wire::DIRECTION_OUT]);
   }
   return entry;
 }
@@ -339,7 +335,16 @@ Result<> Supervisor::write_cluster_file() const {
                   {"enforcers", Json::array()},
                   {"probes", Json::array()}};
     for (const NodeLayout* node : network->list_nodes()) {
-      entry[fmt::format("{}s", node->id.role)].push_back(describe_node(*node));
+      if (node->id.role != Role::kProbe)
+        entry[fmt::format("{}s", node->id.role)].push_back(describe_node(*node));
+    }
+    for (const auto& [link, probe] : network->probes) {
+      Json description = describe_node(network->probes.at(probe.process_name));
+      description["target"] = format_target(probe.id);
+      description["link"] = link;
+      description["feed_in"] = to_string(probe.feeds[wire::DIRECTION_IN]);
+      description["feed_out"] = to_string(probe.feeds[wire::DIRECTION_OUT]);
+      entry["probes"].push_back(std::move(description));
     }
     cluster["networks"].push_back(std::move(entry));
   }

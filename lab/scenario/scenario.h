@@ -188,6 +188,7 @@ struct Scenario {
   double victim_answer_pps = 5000;  // For each destination address.
   // The checker applies the promises of the managers' policy.
   bool is_gated = false;
+  bool has_shared_probes = false;  // See assign_probe_processes().
   double background_mean_pps = 0;
   double background_zipf_exponent = 0.8;
   uint32_t background_destination_count = 16;  // For each direction of each link.

@@ -173,6 +173,7 @@ class ScenarioParser {
     reader.read_text("verdict_policy", verdict_policy, parse_verdict_policy);
     scenario_.is_gated = verdict_policy == wire::VERDICT_POLICY_GATED;
     reader.read_bool("handshakes", has_visible_answers_);
+    reader.read_bool("shared_probes", scenario_.has_shared_probes);
     read_time(reader, "name_deadline_s", scenario_.name_deadline_s);
     read_time(reader, "limit_deadline_s", scenario_.limit_deadline_s);
     reader.read_array("usage_samples", [&](JsonReader& sample) {

@@ -14,6 +14,7 @@ from support import mirror
 from support.lab import wait_until
 from support.packets import build_pcap, build_syn_frame
 from support.probe_network import MAX_TRAFFIC_DURATION_S, ProbeNetwork
+from support.scenarios import generate_scenario
 
 FLOOD_PPS = 2000
 VLANS = {"east": 1, "west": 2}
@@ -193,3 +194,18 @@ def test_reload_during_a_flood_adds_and_removes_links_without_touching_the_other
     wait_until(lambda: '"east"' not in network.nodes["b"].run("nft list ruleset"), 10)
     assert "restart" not in json.dumps(network.request("b", "GET", "/v1/status"))
     assert all(network.outcomes["east"] + network.outcomes["west"])
+
+
+def test_lab_hosts_the_links_of_a_network_in_one_process_except_a_faults_target(run_lab):
+    scenario = generate_scenario(networks=3, probes=18, entries=3, flood_pps=2000, duration_s=24)
+    link = scenario["links"][-1]
+    target = f"probe:{link['id']}@{link['ends'][0]['asn']}"
+    scenario["faults"] = [{"action": "kill", "target": target, "at_s": 20, "until_s": 21}]
+    lab = run_lab({**scenario, "shared_probes": True})
+
+    (incident,) = lab.read_report()["incidents"]
+    assert incident["flood_removed_fraction"] > 0.95
+    networks = json.loads((lab.directory / "cluster.json").read_text())["networks"]
+    probes = [probe for network in networks for probe in network["probes"]]
+    assert len({probe["target"] for probe in probes}) == 18
+    assert len({probe["pid"] for probe in probes}) == len(networks) + 1
