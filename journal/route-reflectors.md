@@ -18,6 +18,8 @@ BGP selects one path per NLRI, and the scope is in the communities, not the NLRI
 | The same with the highest rate | **The default.** It never passes more than the router-wide sum did. With shares of 80% and 20% and 500 pps tolerated, both routers get 400 pps |
 | ADD-PATH if the operator turns it on | **Offered.** The same routers get 400 and 100 pps |
 
+FRR 8.4 turned out to be a second reason against the automatic choice: it negotiates ADD-PATH for FlowSpec, and answers the first such route with notification 3/9.
+
 A shared route has the union of the route targets and of the interface sets. That is exact only if every scope has its own group or none has one, which the
 configuration enforces.
 

@@ -39,8 +39,9 @@ Linux routers, kernel UDP clients at 100 requests a second, a flood of 3,000 pps
 |---|---|
 | Capacity 6,000 pps, for 100 s | No limit, no flood packet at the victim, and 0 of 8,000 requests lost. The redirect ended 64 to 72 s after the flood |
 | Capacity 4,500 pps, a second flood of 3,000 pps at an IXP port, then the manager killed and started | One rule. The scrubber got 4,020 to 4,070 pps of flood and 250 of clients after 6 s, with up to 5,650 before. 0 of 4,500 requests lost |
+| An enforcer of 3ceab89 | It refused the redirect as `invalid` and announced nothing. The entry was limited |
 
-That second case failed three times first.
+The second case failed three times first.
 
 - The port's count includes the first flood, which enters elsewhere. The load read 9,400 pps for 6,250, and the scrubber got only 990.
 - The planner's rate for such a link is its current own fraction times its earlier peak. Each cut upstream raised it, and so the next cut, until both links were limited.
