@@ -57,3 +57,13 @@ no rule for a vector under 1% of the normal packets. That removes 99.6% of the f
 capacities the rules removed 52.2% and lost 1.7% of the clients' packets; without, 85.6% and 3.1%. Neither run was saturated.
 
 The tests replay the five named cases at a fiftieth of the rates. At that scale, the daemons of commit 3ceab89 miss a goal in each of them.
+
+## Unseen seeds
+
+Seeds 5001 to 5200 ran once, with the gate, and four missed a goal. Only 5099 was examined.
+
+| Seed | Result | Probable cause |
+|---|---|---|
+| 5045, 5134 | Clients lose 2.8% and 2.4%, and nothing without limits | No capacity is set, and the victim could have served an inseparable flood above its budget |
+| 5133 | Clients lose 27.4%, against 26.0% | The rules pass a little less than the resolver can serve |
+| 5099 | Rules on all six links of a crowd within its capacity | The victim's mean rate still exempted the group, so the links' growth was not measured, and a verdict from other samples had only the ceiling as its budget |
