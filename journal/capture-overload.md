@@ -27,3 +27,6 @@ With a lost fraction L, a client's handshake looks incomplete with the probabili
 counts, which leaves the clients one per ten completed handshakes, as on a link with per-packet load balancing. A flood needs
 correspondingly more SYNs to be shown by its handshakes.
 
+Adjacent gaps merge into one with the largest fraction. With each drain's own fraction, one drain that skipped nearly everything made the whole
+overload look total: the entry's share fell to 0.35 instead of 0.75, and an overloaded victim's entries took 4 s or more at a factor of 1.6.
+A gap therefore has the mean fraction of the last second.

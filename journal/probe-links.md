@@ -17,4 +17,3 @@ conclusions knows about sharing. What costs per process is shared:
 The manager's probe pool merges the members' responses, so nothing above it knows about LAGs. A probe normally omits a direction without a
 match. A member must report it, because its trials count toward the expected false matches. Adding the members' ceilings would add
 their margins too, so the sum keeps only one.
-
