@@ -6,7 +6,8 @@ Found by the simulator (`visibility` 240207111). A link with 8 clients a second 
 for the flood.
 
 **Fix.** A group's clients on a link are at most twice the group's sampled rate there. This helps where a signature
-puts the flood in another group.
+puts the flood in another group. A second flood that copies the clients is in their group, and the seed still failed at six of ten
+timings. So if under a tenth of a vector's SYNs are answered and none is retransmitted, a plain rule assumes at most a crowd of clients.
 
 **Cost.** None measured.
 

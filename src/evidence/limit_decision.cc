@@ -30,6 +30,8 @@ constexpr double kMaxClientRateError = 2;
 // A link without a completed handshake has at most this part of the clients, unless they may hide.
 constexpr double kMaxUnseenClientFraction = 0.05;
 
+constexpr double kMaxAnsweredFraction = 0.1;  // Of SYNs that count as unanswered.
+
 using Judgement = std::pair<wire::Verdict, wire::VerdictReason>;
 
 double get_lower_bound(double count) {
@@ -109,18 +111,30 @@ bool may_have_delayed_clients(const LinkTraffic& traffic, const TrafficGroup& gr
          may_be_usual_clients(group, traffic.get_rate_pps(), syns_per_client);
 }
 
-bool exceeds_crowd(const LinkTraffic& traffic, const TrafficGroup& group) {
+double get_crowd_pps(const LinkTraffic& traffic, const TrafficGroup& group) {
   const double ceiling_pps = get_ceiling(traffic, group).value_or(INFINITY);
-  return traffic.get_rate_pps() > kMaxCrowdFactor * (ceiling_pps - kCeilingMarginPps) / 2;
+  return kMaxCrowdFactor * (ceiling_pps - kCeilingMarginPps) / 2;
+}
+
+bool exceeds_crowd(const LinkTraffic& traffic, const TrafficGroup& group) {
+  return traffic.get_rate_pps() > get_crowd_pps(traffic, group);
 }
 
 // Nearly all SYNs lack an answer, but unlike a saturated victim's clients they are not
 // retransmitted. They are forged, or their answers take another route.
 bool has_unexplained_syns(const LinkTraffic& traffic, const TrafficGroup& group) {
-  constexpr double kMaxAnsweredFraction = 0.1;
   return traffic.answered_pps > 0 &&
          traffic.answered_pps < kMaxAnsweredFraction * traffic.delivered_pps &&
          !traffic.has_retransmissions && exceeds_crowd(traffic, group);
+}
+
+// Completed handshakes stand for such SYNs only up to a crowd, since nothing shows them to be
+// clients.
+double estimate_client_pps(const LinkTraffic& traffic, const TrafficGroup& group) {
+  if (traffic.has_transit) return traffic.vector_client_pps;  // Its answers are other entries'.
+  const double answered_pps = traffic.vector_answered_pps.value_or(INFINITY);
+  return std::min(traffic.vector_client_pps,
+                  std::max(answered_pps / kMaxAnsweredFraction, get_crowd_pps(traffic, group)));
 }
 
 // The link carries more than a crowd brings, and the destination has risen by half as much.
@@ -220,7 +234,7 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
   const bool knows_clients = group.uses_handshakes && !has_only_stray_failures(traffic) &&
                              (traffic.vector_handshake_count > 0 || traffic.sample_count == 0) &&
                              has_visible_answers(traffic, traffic.vector_handshake_count);
-  const double client_pps = traffic.vector_client_pps;
+  const double client_pps = estimate_client_pps(traffic, group);
   const double allowance_pps = knows_clients ? 2 * client_pps : ceiling_pps;
   const bool has_sent_syns = traffic.ceiling_pps.value_or(INFINITY) > kMaxIdleCeilingPps;
   const bool assumes_clients =
@@ -320,6 +334,19 @@ void sum_vector_traffic(std::span<const TrafficGroup> groups, std::span<LinkTraf
       traffic[index].vector_complete_count += traffic[other].complete_count;
       traffic[index].vector_client_pps += traffic[other].client_pps;
     }
+  }
+}
+
+void sum_vector_answers(std::span<const TrafficGroup> groups, std::span<LinkTraffic> traffic) {
+  for (size_t index = 0; index < groups.size(); ++index) {
+    double answered_pps = 0;
+    bool has_retransmissions = false;
+    for (size_t other = 0; other < groups.size(); ++other) {
+      if (groups[other].plain_filter != groups[index].plain_filter) continue;
+      answered_pps += traffic[other].answered_pps;
+      has_retransmissions |= traffic[other].has_retransmissions;
+    }
+    if (answered_pps > 0 && !has_retransmissions) traffic[index].vector_answered_pps = answered_pps;
   }
 }
 

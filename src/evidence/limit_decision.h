@@ -55,6 +55,8 @@ struct LinkTraffic {
   uint32_t vector_handshake_count = 0;
   uint32_t vector_complete_count = 0;
   double vector_client_pps = 0;
+  // Of `answered_pps`. Absent if that is unknown, or a group's SYNs are retransmitted.
+  std::optional<double> vector_answered_pps;
   double link_client_pps = 0;  // The sum over all groups.
   // The same over the time of all samples, of which the newest have no outcomes yet.
   double sampled_client_pps = 0;
@@ -68,6 +70,9 @@ struct LinkTraffic {
 // Completes `client_pps` and sets the vector sums of one link.
 // `traffic` has one element per group.
 void sum_vector_traffic(std::span<const TrafficGroup> groups, std::span<LinkTraffic> traffic);
+
+// Sets `vector_answered_pps`, once `answered_pps` is known.
+void sum_vector_answers(std::span<const TrafficGroup> groups, std::span<LinkTraffic> traffic);
 
 struct FloodFigures {
   double victim_pps = 0;  // The recent peak at the victim's own probes.

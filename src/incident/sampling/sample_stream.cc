@@ -97,6 +97,7 @@ void add_label_rates(const LinkLabelWeights& weights, std::span<const TrafficGro
     traffic.answered_pps = std::min(traffic.delivered_pps, found->second.answered);
     traffic.unserved_pps = found->second.failed;
   }
+  sum_vector_answers(groups, entry.traffic);
 }
 
 // An interval of the history has a single round, in which all of its outcomes are final.

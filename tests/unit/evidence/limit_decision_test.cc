@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include "common/protocol_limits.h"
+
 namespace bifrost {
 namespace {
 
@@ -210,6 +212,21 @@ TEST(LimitDecisionTest, ClientsDoNotStandForFloodWithHiddenAnswers) {
   for (int index = 0; index < 10; ++index) traffic.add_sample(Handshake::kComplete, 1, 100);
   sum_vector_traffic(std::array{make_group()}, {&traffic, 1});
   EXPECT_LE(traffic.vector_client_pps, 20);
+}
+
+TEST(LimitDecisionTest, UnansweredSynsCountAsClientsOnlyUpToACrowdUnlessTheyAreRetransmitted) {
+  const auto decide_rate_pps = [](bool has_retransmissions) {
+    LinkTraffic traffic{.answered_pps = 8,
+                        .ceiling_pps = kCeilingMarginPps + 20,
+                        .has_retransmissions = has_retransmissions};
+    for (int index = 0; index < 20; ++index) traffic.add_sample(Handshake::kComplete, 25, 25);
+    const std::array groups = {make_handshake_group()};
+    sum_vector_traffic(groups, {&traffic, 1});
+    sum_vector_answers(groups, {&traffic, 1});
+    return decide_limit(traffic, groups[0], {}, {}).rate_pps;
+  };
+  EXPECT_NEAR(decide_rate_pps(false), 2 * 80, 5);
+  EXPECT_NEAR(decide_rate_pps(true), 2 * 500, 5);
 }
 
 TEST(LimitDecisionTest, CountBoundsRateThatSamplesImply) {
