@@ -76,6 +76,11 @@ the implementation, so we checked that it can:
 Not covered: changes of membership, and a connection whose end one side notices late. With five or more nodes, a node that
 acknowledges a write and then loses its disk and catches up, all within the writer's 2 s, could be counted although it lacks the write.
 
+An outside checker also recorded 20 histories on real daemons, each with 8 networks and 240 s of faults: 970 faults and 5,408 changes in all. Eighteen had no
+violation. In one, a lease returned under a merged identifier after its approval, which is documented, but which the checker does not allow. In the
+other, [an opening's audit record was lost](open-bugs.md). Earlier histories found a discovered lease that lingered, and an approval 61 s after its flood.
+In 17 others, an overloaded host stalled the probes, which then reported gaps that no injected fault explained.
+
 ## Cost
 
 Lab members with two managers and one enforcer, all on three cores and one disk of a shared host with a load average near 100. Medians in
