@@ -34,6 +34,7 @@ class FlowMonitor final : private SampleProvider {
   void visit_retained_samples(Direction direction, TimePoint start, TimePoint end,
                               const Visitor& visit) override;
   Duration get_retention() const override { return kRetentionWindow; }
+  double get_export_sampling_rate() const override { return sampling_rate_; }
   std::vector<FlowSample> select_own_samples(TimePoint start, TimePoint end);
   void update_watches();
 

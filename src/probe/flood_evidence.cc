@@ -54,7 +54,11 @@ std::map<uint16_t, double> get_port_fractions(std::span<const ObservedPacket> pa
 std::optional<PacketRate> FloodEvidence::find_normal_peak(const TrafficFilter& filter) const {
   const auto ceilings = ceilings_.get_table(direction_).find_ceilings(filter.destination);
   if (!ceilings) return std::nullopt;
-  return PacketRate{((*ceilings)[filter.vector] - kCeilingMarginPps) / 2};
+  const double max_pps = ((*ceilings)[filter.vector] - kCeilingMarginPps) / 2;
+  // A ceiling includes the sampling error, which min_increase_factor must not multiply in full.
+  const double variance = std::max(max_pps, 0.0) * (sampler_.get_export_sampling_rate() - 1);
+  if (variance == 0) return PacketRate{max_pps};
+  return PacketRate{std::max(compute_min_count(max_pps, variance), max_pps / 2)};
 }
 
 std::optional<double> FloodEvidence::find_normal_frame_size(const TrafficFilter& filter) const {

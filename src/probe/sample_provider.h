@@ -25,6 +25,8 @@ class SampleProvider {
                            std::span<RetainedSample> /*packets*/) {}
   // Returns null if no handshakes are observed.
   virtual HandshakeMonitor* find_handshakes() { return nullptr; }
+  // The N of the 1 in N packets that the link's exporter samples.
+  virtual double get_export_sampling_rate() const { return 1; }
 };
 
 }  // namespace bifrost

@@ -226,6 +226,12 @@ TEST_F(FlowCollectorTest, DetectsAFloodThatNoSingleLinkBringsAboveTheThreshold) 
   EXPECT_NEAR(alerts_[0].observed_pps(), 1.4e5, 6e4);
 }
 
+TEST_F(FlowCollectorTest, DetectsAFloodOfTwelveTimesARateWithFewSamples) {
+  export_sflow({{1, 2e4}}, 15s);  // 10 samples a second.
+  export_sflow({{1, 2.4e5}}, 5s);
+  EXPECT_FALSE(alerts_.empty());
+}
+
 TEST_F(FlowCollectorTest, DetectsNothingWhenHeavyTrafficMovesToAnotherLink) {
   export_sflow({{1, 3e5}}, 30s);
   export_sflow({{2, 3e5}}, 30s);
