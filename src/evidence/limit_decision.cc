@@ -17,6 +17,8 @@ constexpr uint32_t kFewHandshakeCount = 3;
 constexpr double kSignificantDeviations = 3;
 // A crowd may multiply the normal packets that a signature matches by this factor.
 constexpr double kMaxCrowdFactor = 8;
+// As in promise L4 (c). Without it, any retransmitting clients would exceed an idle link's crowd.
+constexpr double kMinCountedPeakPps = 5;
 constexpr double kNegligibleFraction = 0.001;
 constexpr double kMinLimitPps = 1;
 // Two probes measure the same peak over different seconds.
@@ -113,7 +115,7 @@ bool may_have_delayed_clients(const LinkTraffic& traffic, const TrafficGroup& gr
 
 double get_crowd_pps(const LinkTraffic& traffic, const TrafficGroup& group) {
   const double ceiling_pps = get_ceiling(traffic, group).value_or(INFINITY);
-  return kMaxCrowdFactor * (ceiling_pps - kCeilingMarginPps) / 2;
+  return kMaxCrowdFactor * std::max(kMinCountedPeakPps, (ceiling_pps - kCeilingMarginPps) / 2);
 }
 
 bool exceeds_crowd(const LinkTraffic& traffic, const TrafficGroup& group) {

@@ -229,6 +229,16 @@ TEST(LimitDecisionTest, UnansweredSynsCountAsClientsOnlyUpToACrowdUnlessTheyAreR
   EXPECT_NEAR(decide_rate_pps(true), 2 * 500, 5);
 }
 
+TEST(LimitDecisionTest, FewRetransmittingClientsOnAnIdleLinkAreNoFlood) {
+  LinkTraffic traffic{.sample_count = 150,
+                      .offered_pps = 23,
+                      .ceiling_pps = kCeilingMarginPps,
+                      .has_retransmissions = true};
+  EXPECT_FALSE(decide_limit(traffic, make_group(), {}, {}).is_flood());
+  traffic.offered_pps = 50;
+  EXPECT_TRUE(decide_limit(traffic, make_group(), {}, {}).is_flood());
+}
+
 TEST(LimitDecisionTest, CountBoundsRateThatSamplesImply) {
   LinkTraffic traffic{.sample_count = 100, .delivered_pps = 400, .ceiling_pps = 60};
   EXPECT_TRUE(decide_limit(traffic, make_group(), {}, {}).is_flood());
