@@ -7,6 +7,7 @@ import time
 from support.enforcement import (
     INGRESS_ASN,
     add_edge_interface,
+    count_drops,
     count_passed_packets,
     replace_data_plane,
     wait_for_leases,
@@ -51,9 +52,15 @@ def test_change_to_nftables_replaces_xdp_rules_without_a_gap(
     enforcer.command[1] = "--bounding-set=-all,+net_admin"
     replace_data_plane(enforcer, 'type = "nftables"\nlinks = [{id = "b-edge", interface = "edge"}]')
     deadline = time.monotonic() + 10
-    while "xdp" in isolated_namespace.run("ip link show edge"):
-        assert count_passed_packets(lease) < 100
-        assert time.monotonic() < deadline
+    is_attached = True
+    while is_attached:
+        is_attached = "xdp" in isolated_namespace.run("ip link show edge")
+        # The packet socket follows XDP but precedes nftables, and XDP can detach during a burst.
+        initial_drop_count = count_drops(isolated_namespace)
+        passed_count = count_passed_packets(lease)
+        assert passed_count - (count_drops(isolated_namespace) - initial_drop_count) < 100
+        assert not is_attached or time.monotonic() < deadline
+    assert passed_count == 1000
     assert "gate_" in isolated_namespace.run("nft list ruleset")
     wait_until(lambda: not glob.glob(f"{pin_directory}/rule_*"))
 
