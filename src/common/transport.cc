@@ -25,6 +25,7 @@ bool is_authorized(const NodeId& sender, Asn local_asn, wire::Envelope::BodyCase
       return is_own(Role::kManager) || is_own(Role::kEnforcer);
     case Envelope::kReplicaSync:
     case Envelope::kIncidentSync:
+    case Envelope::kForwardedCountReport:
     case Envelope::kProbeSetup:
     case Envelope::kDetectorHolds:
     case Envelope::kLookupRequest:
@@ -39,6 +40,7 @@ bool is_authorized(const NodeId& sender, Asn local_asn, wire::Envelope::BodyCase
     case Envelope::kEvidenceResponse:
     case Envelope::kProbeStatus:
     case Envelope::kFloodAlert:
+    case Envelope::kCountChange:
       return is_own(Role::kProbe);
     case Envelope::kEnforcerResponse:
     case Envelope::kEnforcerStatus:
