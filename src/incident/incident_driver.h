@@ -82,6 +82,8 @@ class IncidentDriver {
   void record_round_start(SampleStream& stream);
 
   void handle_round_outcome(SampleStream& stream, const RoundOutcome& outcome);
+  // Runs reconcile_limits() soon, and once for all calls until then.
+  void schedule_plan();
   void handle_status_outcome(const RoundOutcome& outcome);
   void handle_flow_evidence();
   void handle_order_outcome();
@@ -128,6 +130,8 @@ class IncidentDriver {
   TimePoint sampling_deadline_ = TimePoint::min();
   bool is_awaiting_reply_ = false;
   Timer step_timer_;
+  bool is_plan_scheduled_ = false;
+  Timer plan_timer_;
 
   bool has_probes_ = false;
   bool has_reachable_probe_ = false;

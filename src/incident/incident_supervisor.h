@@ -11,6 +11,7 @@
 #include "incident/findings/findings_recorder.h"
 #include "incident/incident_closer.h"
 #include "incident/incident_replica.h"
+#include "incident/target_settings_builder.h"
 
 namespace bifrost {
 
@@ -23,10 +24,11 @@ class IncidentSupervisor {
 
   void set_prefix_settings(std::vector<PrefixSettings> entries,
                            wire::VerdictPolicy verdict_policy) {
-    prefix_settings_ = std::move(entries);
-    verdict_policy_ = verdict_policy;
+    settings_builder_.set_prefix_settings(std::move(entries), verdict_policy);
   }
-  const std::vector<PrefixSettings>& get_prefix_settings() const { return prefix_settings_; }
+  const std::vector<PrefixSettings>& get_prefix_settings() const {
+    return settings_builder_.get_prefix_settings();
+  }
 
   // Call periodically, and after the catalog or a connection to a replica changed.
   void update_replicas();
@@ -63,13 +65,6 @@ class IncidentSupervisor {
   void resume_incident(const std::string& id) { suspended_ids_.erase(id); }
 
  private:
-  std::vector<wire::IncidentFindings::Lease> list_prefix_rules(const IncidentRecord& target) const;
-  std::vector<wire::IncidentFindings::Lease> list_enclosing_rules(
-      const IncidentRecord& target) const;
-  std::set<Asn> list_full_members(const IncidentRecord& target) const;
-  std::vector<Prefix> list_hosts(const IncidentRecord& target) const;
-  // Of the other targets that are redirected to the scrubber at `link`.
-  TrafficRate sum_scrubbed_rates(const IncidentRecord& target, const LinkId& link) const;
   IncidentSettings build_settings(const IncidentRecord& incident) const;
   std::optional<TimePoint> find_latest_alert_time(const IncidentRecord& incident) const;
   DriverCallbacks build_callbacks(const std::string& id);
@@ -77,7 +72,6 @@ class IncidentSupervisor {
   void transfer_merged_drivers();
   void remove_unused_replicas();
   void drain_retired_driver(const IncidentRecord& record, IncidentReplica& replica);
-  bool has_operator_settings(const IncidentRecord& aggregate) const;
 
   DriverEnvironment environment_;
   EventLoop& loop_;
@@ -85,8 +79,6 @@ class IncidentSupervisor {
   const EventLog& log_;
   const IncidentCatalog& catalog_;
   std::function<void()> on_findings_;
-  std::vector<PrefixSettings> prefix_settings_;
-  wire::VerdictPolicy verdict_policy_ = wire::VERDICT_POLICY_STRICT;
   ReplicaSet replica_set_;
   IncidentCloser closer_;
   FindingsRecorder findings_recorder_{loop_, catalog_};
@@ -99,6 +91,7 @@ class IncidentSupervisor {
   // Bounds the alerts that no IncidentReplica has recorded, such as another replica's.
   TimePoint default_alert_time_ = loop_.now();
   std::map<std::string, std::unique_ptr<IncidentReplica>> replicas_;
+  TargetSettingsBuilder settings_builder_{loop_, catalog_, replicas_};
 };
 
 }  // namespace bifrost

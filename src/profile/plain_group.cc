@@ -3,6 +3,7 @@
 #include <map>
 
 #include "profile/flood_signature.h"
+#include "profile/source_signature.h"
 
 namespace bifrost {
 namespace {

@@ -5,6 +5,7 @@
 
 #include "common/protocol_limits.h"
 #include "profile/flood_signature.h"
+#include "profile/source_signature.h"
 
 namespace bifrost {
 namespace {

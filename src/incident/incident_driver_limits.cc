@@ -1,0 +1,205 @@
+// The part of IncidentDriver that turns observations into limits and findings.
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "common/protocol_limits.h"
+#include "incident/incident_driver.h"
+#include "incident/planning/current_rates.h"
+#include "incident/planning/limit_overlaps.h"
+#include "incident/planning/observations.h"
+
+namespace bifrost {
+namespace {
+
+// Half of the smallest entry that must be found.
+constexpr double kMinSoughtFraction = 0.005;
+// The reports of several members that arrive within this time share one plan.
+constexpr Duration kPlanDelay = 20ms;
+
+}  // namespace
+
+CountFinder IncidentDriver::make_count_finder() const {
+  return [this](const DirectedLink& link) {
+    return counts_.find_count(link, settings_.filter, loop_.now());
+  };
+}
+
+wire::IncidentFindings IncidentDriver::get_findings() const {
+  const TimePoint now = loop_.now();
+  wire::IncidentFindings findings;
+  record_.add_to_findings(make_count_finder(), findings);
+  flow_record_.add_to_findings(findings);
+  lease_controller_.add_limits(findings);
+  aggregate_scope_.add_to_findings(findings);
+  for (wire::IncidentFindings::Lease& lease : *findings.mutable_limits()) {
+    const std::optional<LimitKey> key = parse_limit_key(lease);
+    lease.set_is_signature(key &&
+                           std::ranges::any_of(streams_.own.groups, [&](const TrafficGroup& group) {
+                             return group.is_signature && group.filter == key->rule;
+                           }));
+  }
+  const FloodFigures figures = get_figures();
+  const bool has_local_gap =
+      std::ranges::count(get_unreached(), environment_.local_asn, &UnreachedMember::asn) > 0;
+  add_current_rates({settings_.filter, counts_, leases_, streams_.own, victim_, has_local_gap,
+                     figures.flood_pps, now},
+                    findings);
+  redirects_.add_to_findings(counts_, findings);
+  findings.set_tolerated_pps(figures.tolerated_pps.value_or(
+      kDefaultToleratedFraction * std::max(figures.flood_pps, findings.offered_pps())));
+  if (profile_.completed_pps) findings.set_handshakes_per_s(*profile_.completed_pps);
+  if (profile_.usual_completed_pps) {
+    findings.set_usual_handshakes_per_s(*profile_.usual_completed_pps);
+  }
+  findings.set_is_pulsed(first_pause_time_ == TimePoint::min() || flood_time_ > first_pause_time_);
+  findings.set_is_flooded(std::max(flood_time_, verdict_time_) > now - kEvidenceWindow);
+  if (profile_.saturation_pps) findings.set_saturation_pps(*profile_.saturation_pps);
+  for (const auto& [vector, service] : capacity_.services) {
+    if (service.is_saturated)
+      (*findings.mutable_service_capacities_pps())[vector] = service.served_pps;
+  }
+  findings.set_requester_mode(settings_.mode);
+  findings.set_verdict_policy(settings_.verdict_policy);
+  findings.set_overload_cause(overload_.cause);
+  if (overload_.capacity_fraction) findings.set_capacity_fraction(*overload_.capacity_fraction);
+  findings.set_round_count(rounds_.get_round_count());
+  findings.set_used_sample_count(rounds_.get_sample_count());
+  findings.set_unused_sample_count(offered_samples_.get_unused_count());
+  return findings;
+}
+
+void IncidentDriver::start_status_round() {
+  // Renewals depend on status rounds, so overload must not shed them first.
+  RoundRequest request = build_request(true);
+  request.members = scheduler_.get_status_members();
+  scheduler_.record_status_round_start();
+  rounds_.send_status_query(std::move(request),
+                            std::bind_front(&IncidentDriver::handle_status_outcome, this));
+}
+
+void IncidentDriver::schedule_plan() {
+  if (std::exchange(is_plan_scheduled_, true)) return;
+  plan_timer_ = loop_.schedule(kPlanDelay, [this] {
+    is_plan_scheduled_ = false;
+    reconcile_limits();
+    callbacks_.on_findings();
+  });
+}
+
+void IncidentDriver::handle_status_outcome(const RoundOutcome& outcome) {
+  record_reports(outcome);
+  reconcile_limits();
+  callbacks_.on_findings();
+  if (!outcome.is_update) schedule_step(loop_.now());
+}
+
+void IncidentDriver::handle_flow_evidence() {
+  streams_.own.update_entries();
+  reconcile_limits();
+  callbacks_.on_findings();
+}
+
+void IncidentDriver::handle_order_outcome() {
+  reconcile_limits();
+  callbacks_.on_findings();
+}
+
+void IncidentDriver::record_reports(const RoundOutcome& outcome) {
+  redirects_.record_reports(outcome);
+  for (const auto& [asn, report] : outcome.reports) {
+    lease_controller_.record_report(asn, report, outcome.query_time);
+  }
+  for (const UnreachedMember& member : outcome.unreached) {
+    if (member.failure && member.failure->reason == wire::FAILURE_REASON_REFUSED) {
+      lease_controller_.record_query_refusal(member.asn);
+    }
+  }
+  counts_.record_outcome(outcome);
+  flow_record_.record_outcome(outcome, make_count_finder(), victim_.offered_pps);
+  confirmer_.record_outcome(outcome);
+  enclosing_rules_.update_signature_matches(loop_.now());
+  scheduler_.handle_recoveries();
+}
+
+FloodFigures IncidentDriver::get_figures() const {
+  const auto get_pps = [](const std::optional<PacketRate>& rate) {
+    return rate ? std::optional(rate->pps) : std::nullopt;
+  };
+  const double victim_pps = std::max(victim_.peak_pps, victim_.offered_pps);
+  const double observed_pps = victim_pps > 0 ? 0 : get_pps(settings_.observed_rate).value_or(0);
+  const double signature_pps = leases_.sum_peak_pps([&](const LeaseKey& key) {
+    const auto group = std::ranges::find(streams_.own.groups, key.rule, &TrafficGroup::filter);
+    return group != streams_.own.groups.end() && is_separable(*group) &&
+           leases_.find_enforced_lease({key.link, key.rule}) != nullptr;
+  });
+  return {.victim_pps = victim_pps,
+          .flood_pps = std::max({victim_pps, leases_.sum_peak_pps(), observed_pps}),
+          .tolerated_pps = get_pps(settings_.tolerated_rate),
+          .capacity_pps = get_pps(settings_.capacity),
+          .answered_pps = profile_.estimate_capacity_pps(),
+          .signature_pps = signature_pps};
+}
+
+// It rests on the victim's own rate, so that no other member's counts can hide an entry.
+double IncidentDriver::get_sought_pps() const {
+  const FloodFigures figures = get_figures();
+  return std::max(figures.get_negligible_pps(), kMinSoughtFraction * figures.victim_pps);
+}
+
+// Returns true if an entry is newly named.
+bool IncidentDriver::reconcile_limits(const SampleStream* logged_stream) {
+  const TimePoint now = loop_.now();
+  lease_controller_.expire_leases();
+  for (SampleStream* stream : streams_.all) {
+    if (stream->window.remove_rounds_before(now - kRetentionWindow)) stream->update_entries();
+  }
+  streams_.offered.adopt_handshakes(streams_.own);
+  const FloodFigures figures = get_figures();
+  const PlanInput input{
+      settings_,
+      streams_.all,
+      counts_,
+      leases_,
+      figures,
+      now,
+      aggregate_scope_.list_narrowed_rules(),
+      capacity_,
+      {victim_.offered_pps, compute_line_rate({victim_.offered_pps}, {victim_.offered_bps}).bps},
+      {},
+      logged_stream};
+  LimitPlan plan = plan_limits(input);
+  has_harmful_rule_ =
+      std::ranges::count(plan.proposals | std::views::values, wire::PROPOSAL_REASON_HARMFUL,
+                         &wire::IncidentFindings::Proposal::reason) > 0;
+  // The samples' mean rates understate a young flood, so that some of its vectors look normal.
+  double sampled_pps = 0;
+  for (const LinkTraffic& total : streams_.own.found.totals) sampled_pps += total.delivered_pps;
+  const bool has_unexplained_flood =
+      std::max(plan.unexplained_pps, victim_.offered_pps - 2 * sampled_pps) > get_sought_pps();
+  for (const DesiredLimit& limit : plan.limits | std::views::values) {
+    flood_time_ = std::max(flood_time_, limit.flood_time);
+  }
+  const auto is_paused = [&](const DesiredLimit& limit) { return limit.pause.time > flood_time_; };
+  if (!plan.limits.empty() && std::ranges::all_of(plan.limits | std::views::values, is_paused)) {
+    first_pause_time_ = std::min(first_pause_time_, now);
+  }
+  verdict_time_ = std::max(verdict_time_, plan.flood_time);
+  redirects_.update_plan(input, plan);
+  if (plan.overload.cause != overload_.cause && plan.overload.cause != wire::OVERLOAD_CAUSE_NONE) {
+    spdlog::info("incident {}: the victim is at its capacity: {}", settings_.id,
+                 to_string(plan.overload.cause));
+  }
+  overload_ = plan.overload;
+  const bool has_new_name = record_.record_plan(settings_.id, plan, leases_);
+  scheduler_.record_plan(record_.has_named_entry(), has_unexplained_flood);
+  aggregate_scope_.remove_unneeded_limits(plan.limits, now);
+  enclosing_rules_.remove_covered_limits(plan.limits);
+  measure_overlaps(streams_.all, leases_, counts_, now, plan.limits);
+  if (callbacks_.is_suspended()) return has_new_name;
+  redirects_.send_orders(!callbacks_.may_lack_close());
+  lease_controller_.send_orders(plan.limits, !callbacks_.may_lack_close());
+  return has_new_name;
+}
+
+}  // namespace bifrost
