@@ -124,8 +124,11 @@ void add_generate_command(CLI::App& app, GeneratorOptions& options) {
   command.add_flag("--varied", options.is_varied, "Add rare members, floods and fault timings");
   const CLI::Option* gated =
       command.add_flag("--gated")->description("Use the gate, not the strict policy");
-  set_command_action(command, [&options, gated] {
-    return generate_scenario(options).map([gated](Json scenario) {
+  const CLI::Option* shared =
+      command.add_flag("--shared-probes")->description("Serve a network's links from one process");
+  set_command_action(command, [&options, gated, shared] {
+    return generate_scenario(options).map([gated, shared](Json scenario) {
+      if (*shared) scenario["shared_probes"] = true;
       if (*gated) scenario["verdict_policy"] = "gated";
       fmt::print("{}", format_scenario(scenario));
     });

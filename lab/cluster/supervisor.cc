@@ -279,6 +279,24 @@ pid_t Supervisor::get_pid(const NodeId& node) {
   return daemons_.at(node).pid;
 }
 
+std::vector<RunningProcess> Supervisor::list_processes() {
+  const std::lock_guard lock(mutex_);
+  std::vector<RunningProcess> processes = {{"player:0", getpid()}};
+  for (const auto& [asn, pid] : router_pids_) {
+    processes.push_back({fmt::format("router:{}", asn.value), pid});
+  }
+  for (const auto& [id, daemon] : daemons_) {
+    processes.push_back({format_target(id), daemon.pid, daemon.control});
+  }
+  return processes;
+}
+
+uint64_t Supervisor::get_sync_count(const NodeId& node) {
+  const std::lock_guard lock(mutex_);
+  const ControlBlock* control = daemons_.at(node).control;
+  return control == nullptr ? 0 : control->io.sync_count.load();
+}
+
 Duration Supervisor::get_clock_offset(const NodeId& node) {
   const std::lock_guard lock(mutex_);
   const ControlBlock* control = daemons_.at(node).control;

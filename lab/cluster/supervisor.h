@@ -19,6 +19,12 @@ struct ProcessExit {
   Path log_file;
 };
 
+struct RunningProcess {
+  std::string target;
+  pid_t pid = 0;
+  const ControlBlock* control = nullptr;  // Null without the preloaded library.
+};
+
 class Supervisor {
  public:
   using NetworkWaiter = std::function<Result<>(const NetworkLayout& network)>;
@@ -42,6 +48,10 @@ class Supervisor {
 
   // Of the process that the lab most recently started or adopted.
   pid_t get_pid(const NodeId& node);
+  // Returns this process, the routers, and each daemon as get_pid() does.
+  std::vector<RunningProcess> list_processes();
+  // Is 0 for a daemon without the preloaded library.
+  uint64_t get_sync_count(const NodeId& node);
   // The sum of the daemon's clock skew and active clock steps.
   Duration get_clock_offset(const NodeId& node);
 

@@ -27,6 +27,7 @@ void start_actions(Playback& playback);
 void start_traces(Playback& playback);
 void start_query_loads(Playback& playback);
 void start_usage_sampling(Playback& playback);
+void start_activity_sampling(Playback& playback);
 void start_faults(Playback& playback);
 
 }  // namespace bifrost::lab

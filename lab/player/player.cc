@@ -147,6 +147,7 @@ class Player {
     history_.append("start", {}, 0);
     start_faults(playback_);
     start_usage_sampling(playback_);
+    start_activity_sampling(playback_);
     start_alerts(playback_);
     start_actions(playback_);
     start_traces(playback_);

@@ -27,6 +27,15 @@ constexpr bool is_tls_port(int port) {
   return port >= kFirstHostPort && port < kPortLimit && port % kPortsPerNode == 0;
 }
 
+// What the daemon has done since the lab's start. Sends include its API's responses.
+struct IoCounters {
+  std::atomic<int64_t> send_count;
+  std::atomic<int64_t> sent_bytes;
+  std::atomic<int64_t> send_cpu_ns;
+  std::atomic<int64_t> sync_count;
+  std::atomic<int64_t> sync_ns;
+};
+
 // All-zero bytes are a valid block that changes nothing.
 struct ControlBlock {
   std::atomic<int64_t> wall_clock_offset_ns;
@@ -43,6 +52,7 @@ struct ControlBlock {
   std::atomic<int64_t> sync_delay_ns;  // Added to each fsync and fdatasync.
   std::array<char, PATH_MAX> data_directory;
   std::array<char, PATH_MAX> image_directory;  // See durable_image.h. Empty: no image is kept.
+  mutable IoCounters io;
 };
 
 // Creates the file if it is missing. Returns null on failure. The mapping is never removed.

@@ -38,6 +38,29 @@ struct Connection {
 };
 using ConnectionPointer = std::shared_ptr<Connection>;
 
+// Adds the calling thread's CPU time during its lifetime to the time spent on sending.
+class SendTimer {
+ public:
+  SendTimer() = default;
+  SendTimer(const SendTimer&) = delete;
+  ~SendTimer() { control_block->io.send_cpu_ns += read_thread_cpu_ns() - start_ns_; }
+
+ private:
+  static int64_t read_thread_cpu_ns() {
+    timespec time{};
+    syscall(SYS_clock_gettime, CLOCK_THREAD_CPUTIME_ID, &time);
+    return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+  }
+
+  int64_t start_ns_ = read_thread_cpu_ns();
+};
+
+ssize_t count_send(ssize_t byte_count) {
+  ++control_block->io.send_count;
+  control_block->io.sent_bytes += std::max<ssize_t>(byte_count, 0);
+  return byte_count;
+}
+
 ssize_t reset_connection() {
   errno = ECONNRESET;
   return -1;
@@ -203,6 +226,7 @@ class NetworkEmulator {
     while (true) {
       uint64_t expiry_count = 0;
       std::ignore = read(timer_descriptor_, &expiry_count, sizeof(expiry_count));
+      const SendTimer timer;
       const std::lock_guard lock(mutex_);
       wakeup_time_ = Clock::time_point::max();
       const Clock::time_point now = Clock::now();
@@ -258,7 +282,9 @@ BIFROST_INTERPOSE int connect(int descriptor, const sockaddr* address, socklen_t
 }
 
 BIFROST_INTERPOSE ssize_t send(int descriptor, const void* bytes, size_t size, int flags) {
-  return bifrost::lab::get_emulator().send_bytes(descriptor, bytes, size, flags);
+  using namespace bifrost::lab;
+  const SendTimer timer;
+  return count_send(get_emulator().send_bytes(descriptor, bytes, size, flags));
 }
 
 BIFROST_INTERPOSE ssize_t recv(int descriptor, void* buffer, size_t size, int flags) {
@@ -268,6 +294,8 @@ BIFROST_INTERPOSE ssize_t recv(int descriptor, void* buffer, size_t size, int fl
 BIFROST_INTERPOSE ssize_t sendto(int descriptor, const void* bytes, size_t size, int flags,
                                  const sockaddr* address, socklen_t address_size) {
   using namespace bifrost::lab;
+  const SendTimer timer;
+  count_send(static_cast<ssize_t>(size));
   if (const auto local = address != nullptr ? find_tls_address(descriptor) : std::nullopt) {
     if (control_block->outbound_partition_count > 0) return static_cast<ssize_t>(size);
     const auto& destination = *reinterpret_cast<const sockaddr_in*>(address);

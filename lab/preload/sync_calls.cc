@@ -1,4 +1,4 @@
-// Delays each sync, and records the synced file or directory in the durable image.
+// Delays and counts each sync, and records the synced file or directory in the durable image.
 #include <thread>
 
 #include "lab/preload/durable_image.h"
@@ -13,14 +13,22 @@ void prepare_sync(int descriptor) {
   bifrost::lab::DurableImage(image_directory).record("/proc/self/fd/" + std::to_string(descriptor));
 }
 
+int run_sync(int (*sync)(int), int descriptor) {
+  const auto start_time = std::chrono::steady_clock::now();
+  prepare_sync(descriptor);
+  const int result = sync(descriptor);
+  bifrost::lab::IoCounters& counters = bifrost::lab::control_block->io;
+  ++counters.sync_count;
+  counters.sync_ns += (std::chrono::steady_clock::now() - start_time).count();
+  return result;
+}
+
 }  // namespace
 
 BIFROST_INTERPOSE int fsync(int descriptor) {
-  prepare_sync(descriptor);
-  return BIFROST_NEXT(fsync)(descriptor);
+  return run_sync(BIFROST_NEXT(fsync), descriptor);
 }
 
 BIFROST_INTERPOSE int fdatasync(int descriptor) {
-  prepare_sync(descriptor);
-  return BIFROST_NEXT(fdatasync)(descriptor);
+  return run_sync(BIFROST_NEXT(fdatasync), descriptor);
 }

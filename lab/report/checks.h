@@ -16,6 +16,8 @@ void check_stored_changes(const GroundTruth& truth, Report& report);
 void check_traces(const GroundTruth& truth, Report& report);
 void check_unreached(const GroundTruth& truth, Report& report);
 void summarize_links(const GroundTruth& truth, Report& report);
+// Requires the results of check_incidents().
+void summarize_timing(const GroundTruth& truth, Report& report);
 void summarize_usage(const GroundTruth& truth, Report& report);
 
 // The parts of check_incidents().

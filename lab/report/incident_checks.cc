@@ -26,7 +26,7 @@ void check_alert_status(const GroundTruth& truth, const AlertSpec& alert, const 
 }
 
 std::optional<double> find_last_time(const std::vector<EntryReport>& entries,
-                                     std::optional<double> EntryReport::* field) {
+                                     std::optional<double> EntryReport::*field) {
   std::optional<double> last_s;
   for (const EntryReport& entry : entries) {
     if (!entry.exemption.empty()) continue;
@@ -118,6 +118,7 @@ IncidentReport check_incident(const GroundTruth& truth, const AlertSpec& alert, 
                               Report& report) {
   IncidentReport result{alert.id, alert.asn, alert.destination, event.at("status"),
                         event.at("t_s")};
+  result.acknowledged_s = event.value("response_s", result.sent_s) - result.sent_s;
   check_alert_status(truth, alert, event, report);
   if (result.status / 100 != 2) return result;
   const Scenario& scenario = truth.get_scenario();

@@ -40,6 +40,7 @@ Result<Report> check_history(const Scenario& scenario, const std::vector<Json>& 
     check_stored_changes(truth, report);
     check_incidents(truth, report);
     summarize_links(truth, report);
+    summarize_timing(truth, report);
     summarize_usage(truth, report);
     return report;
   } catch (const std::exception& error) {
@@ -69,7 +70,7 @@ std::optional<double> compute_quantile(std::vector<double> values, double fracti
 }
 
 std::optional<double> compute_quantile(const std::vector<IncidentReport>& incidents,
-                                       std::optional<double> IncidentReport::* field,
+                                       std::optional<double> IncidentReport::*field,
                                        double fraction) {
   std::vector<double> values;
   for (const IncidentReport& incident : incidents) {

@@ -1,7 +1,7 @@
 // Compares a history with the ground truth of its scenario, and measures the main job.
 #pragma once
 
-#include "lab/scenario/scenario.h"
+#include "lab/report/timing.h"
 
 namespace bifrost::lab {
 
@@ -34,6 +34,7 @@ struct IncidentReport {
   Prefix destination;
   int status = 0;
   double sent_s = 0;
+  double acknowledged_s = 0;
   std::vector<EntryReport> entries;  // Largest first.
   // For the last entry without an exemption. Absent if there is none or one was missed.
   std::optional<double> named_s;
@@ -122,6 +123,7 @@ struct Report {
   RequestCounts traces;
   RequestCounts queries;
   std::vector<UsageReport> usage;
+  TimingReport timing;
 
   // True if an entry that is due still lacks its name or limit, so that the run shows no progress.
   bool is_inconclusive() const;
@@ -134,7 +136,7 @@ Result<Report> check_history(const Scenario& scenario, const std::vector<Json>& 
 std::optional<double> compute_quantile(std::vector<double> values, double fraction);
 // Returns the quantile of `field` over the incidents that have it.
 std::optional<double> compute_quantile(const std::vector<IncidentReport>& incidents,
-                                       std::optional<double> IncidentReport::* field,
+                                       std::optional<double> IncidentReport::*field,
                                        double fraction);
 
 Json convert_report(const Report& report);

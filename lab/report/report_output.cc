@@ -34,6 +34,7 @@ Json convert_incident(const IncidentReport& incident) {
           {"destination", to_string(incident.destination)},
           {"status", incident.status},
           {"sent_s", incident.sent_s},
+          {"acknowledged_s", incident.acknowledged_s},
           {"named_s", convert_optional(incident.named_s)},
           {"limited_s", convert_optional(incident.limited_s)},
           {"propagation_delay_s", incident.propagation_delay_s},
@@ -174,7 +175,7 @@ std::string format_counts(const char* title, const RequestCounts& counts) {
 }
 
 std::string format_quantiles(const char* title, const Report& report,
-                             std::optional<double> IncidentReport::* field) {
+                             std::optional<double> IncidentReport::*field) {
   if (report.incidents.size() < 2) return "";
   return fmt::format("{} over {} alerts: p50 {}, p99 {}\n", title, report.incidents.size(),
                      format_seconds(compute_quantile(report.incidents, field, 0.5)),
@@ -200,6 +201,7 @@ Json convert_report(const Report& report) {
                {"false_match_count", report.false_match_count},
                {"traces", convert_counts(report.traces)},
                {"queries", convert_counts(report.queries)},
+               {"timing", convert_timing(report.timing)},
                {"incidents", Json::array()},
                {"links", Json::array()},
                {"usage", Json::array()}};
@@ -225,6 +227,8 @@ std::string format_report(const Report& report) {
   std::string text = format_list(report.incidents, kMaxDetailedIncidentCount, format_incident);
   text += format_quantiles("Time to name", report, &IncidentReport::named_s);
   text += format_quantiles("Time to limit", report, &IncidentReport::limited_s);
+  if (report.incidents.size() > kMaxDetailedIncidentCount) text += format_time_table(report.timing);
+  text += format_lateness(report.timing);
   text += format_list(report.usage, kMaxListLength, format_usage);
   text += format_counts("Traces", report.traces);
   text += format_counts("Load queries", report.queries);

@@ -74,7 +74,7 @@ class Router {
     forwarder_.emplace(scenario, asn, rules_, batch_interval_,
                        Forwarder::Outputs{std::bind_front(&Router::make_mirror_handler, this),
                                           std::bind_front(&Router::make_next_hop_handler, this),
-                                          std::bind_front(&CaptureWriter::add_packet, &captures_)});
+                                          std::bind_front(&Router::record_delivery, this)});
   }
 
   Result<> start() {
@@ -127,6 +127,11 @@ class Router {
     return [&stream](const Packet& packet) { stream.get_buffer() += encode_packets({&packet, 1}); };
   }
 
+  void record_delivery(const Packet& packet) {
+    captures_.add_packet(packet);
+    max_packet_delay_s_ = std::max(max_packet_delay_s_, packet.delivered_s - packet.sent_s);
+  }
+
   void hold_mirrors(double now_s) {
     for (const FaultSpec& fault : scenario_.faults) {
       if (fault.action != FaultAction::kHoldMirror || fault.nodes[0].asn != network_.asn ||
@@ -157,8 +162,8 @@ class Router {
   }
 
   void schedule_tick(TimePoint time) {
-    tick_timer_ =
-        loop_.schedule(std::min(time, next_batch_time_) - loop_.now(), [this] { run_tick(); });
+    tick_due_time_ = std::min(time, next_batch_time_);
+    tick_timer_ = loop_.schedule(tick_due_time_ - loop_.now(), [this] { run_tick(); });
   }
 
   void run_tick() {
@@ -167,6 +172,7 @@ class Router {
     // The warm-up's traffic also runs while the daemons start, so no probe records its beginning.
     const double now_s = clock_.is_started() ? clock_.get_time_s() : -scenario_.warm_up_s;
 
+    max_tick_delay_ = std::max(max_tick_delay_, now - tick_due_time_);
     rules_.advance_time(now, batch_interval_);
     if (now >= next_batch_time_) generate_batch(now, now_s);
     // Interleaves the paths, so that they compete evenly for a rule's tokens.
@@ -203,9 +209,16 @@ class Router {
     // The first call discards the counts from before the warm-up.
     const std::optional<double> start_s = std::exchange(counted_since_s_, now_s);
     const Json flows = forwarder_->take_counts();
-    if (!start_s || flows.empty()) return;
+    const Duration tick_delay = std::exchange(max_tick_delay_, {});
+    const double packet_delay_s = std::exchange(max_packet_delay_s_, 0);
+    if (!start_s || (flows.empty() && tick_delay < kMaxPathDelay)) return;
     history_.append("traffic",
-                    {{"asn", network_.asn.value}, {"start_s", *start_s}, {"flows", flows}}, now_s);
+                    {{"asn", network_.asn.value},
+                     {"start_s", *start_s},
+                     {"tick_delay_s", to_seconds(tick_delay)},
+                     {"packet_delay_s", packet_delay_s},
+                     {"flows", flows}},
+                    now_s);
   }
 
   AsioLoop& loop_;
@@ -235,6 +248,10 @@ class Router {
   const Duration tick_interval_ = compute_tick_interval(scenario_);
   Duration batch_interval_ = kIdleTickInterval;
   Timer tick_timer_;
+  TimePoint tick_due_time_ = loop_.now();
+  // Both since the previous "traffic" event.
+  Duration max_tick_delay_{};
+  double max_packet_delay_s_ = 0;
   TimePoint previous_batch_time_ = loop_.now();
   TimePoint next_batch_time_;
   // The random phase spreads the routers' writes over the interval.
