@@ -28,6 +28,13 @@ The first version counted every later copy as a retransmission. A flood of ident
 took the whole class. Now a SYN counts at most once in 0.5 s. That made two overlapping rules
 interfere, so the rule's slot is part of the hash.
 
+The 8-bit timestamp was a mistake: it wrapped after 17 s, and only other SYNs evict an entry. Below
+about 8 Mpps, a capture that was replayed every 20 s found its own entries, and 94% of it passed. An
+entry is now the sum of a 32-bit hash and a 32-bit timestamp. Subtracting it from the new entry gives
+the age for the same SYN and a random number for any other, so the false positives are unchanged (41
+of 2^32 values) and the period is 9 years. nftables and the lab's router keep whole times, and their
+tests of a replay passed unchanged.
+
 ## Speed
 
 `bifrost-bench dataplane`, on a shared 32-core AMD EPYC VM at a load average of 15 to 25. The first

@@ -97,7 +97,8 @@ static inline __u32 get_xdp_bitmap_index(__u64 network) {
 }
 
 // One cache line of the retransmission table: a ring of 15 entries, then the ring's cursor. An
-// entry is a SYN's 24-bit fingerprint above an 8-bit timestamp.
+// entry is the sum of a SYN's 32-bit hash and a 32-bit timestamp, so the difference of two entries
+// of one SYN is their distance in time, and that of two SYNs is random.
 union XdpSynLine {
   __u32 entries[16];
   __u64 entry_pairs[8];

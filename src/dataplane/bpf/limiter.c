@@ -9,7 +9,7 @@
 
 enum {
   kSynRingSize = 15,
-  kSynStampShift = 26,  // A timestamp counts units of 67 ms and wraps after 17 s.
+  kSynStampShift = 26,  // A timestamp counts units of 67 ms and wraps after 9 years.
   kMinRetransmissionAge = 8,
   kMaxRetransmissionAge = 48,
 };
@@ -134,9 +134,7 @@ __noinline int find_syn_copies(const union XdpSynLine* line, __u32 new_entry) {
   if (!line) return 0;
   int copies = 0;
   for (int index = 0; index < kSynRingSize; ++index) {
-    const __u32 entry = line->entries[index];
-    if ((entry ^ new_entry) >> 8 != 0) continue;
-    const __u8 age = new_entry - entry;
+    const __u32 age = new_entry - line->entries[index];
     if (age < kMinRetransmissionAge) {
       copies |= kHasRecentCopy;
     } else if (age <= kMaxRetransmissionAge) {
@@ -157,17 +155,17 @@ static __always_inline bool record_syn(__u32 slot, const struct Packet* packet, 
   const __u32 line_index = (hash >> 32) * parameters->line_count >> 32;
   union XdpSynLine* line = bpf_map_lookup_elem(&syn_lines, &line_index);
   if (!line) return false;
-  const __u32 new_entry = (__u32)hash << 8 | (__u8)(now_ns >> kSynStampShift);
+  const __u32 new_entry = hash + (now_ns >> kSynStampShift);
 
-  // Two entries at a time: adding 2^24 - 1 carries out of each fingerprint that differs.
-  const __u64 kFingerprintMask = 0x00ffffff00ffffffULL;
-  const __u64 kCarryMask = 0x0100000001000000ULL;
-  const __u64 expected_pair = (hash & 0xffffff) * 0x100000001ULL;
+  // Two entries at a time: adding the mask carries out of each age of 64 or more. The upper age is
+  // 1 higher unless the lower one borrows.
+  const __u64 kAgeMask = 0x03ffffff03ffffffULL;
+  const __u64 kCarryMask = 0x0400000004000000ULL;
+  const __u64 new_pair = (__u64)(new_entry + 1) << 32 | new_entry;
   __u64 carries = kCarryMask;
 #pragma unroll
   for (int index = 0; index < 8; ++index) {
-    carries &=
-        ((line->entry_pairs[index] >> 8 ^ expected_pair) & kFingerprintMask) + kFingerprintMask;
+    carries &= ((new_pair - line->entry_pairs[index]) >> 6 & kAgeMask) + kAgeMask;
   }
   const int copies = carries == kCarryMask ? 0 : find_syn_copies(line, new_entry);
   if (!(copies & kHasRecentCopy)) {

@@ -300,6 +300,13 @@ TEST_P(NftablesKernelTest, ClassesSurviveRenewalAndRestart) {
   EXPECT_EQ(forward_packets(make_syn(), 100), 0) << "each retransmission passes once";
 }
 
+TEST_P(NftablesKernelTest, ReplayAfterTheWindowIsNoRetransmission) {
+  set_rule(make_classified_rule());
+  EXPECT_EQ(forward_packets(make_syn(), 100), kBurstSize);
+  std::this_thread::sleep_for(3300ms);
+  EXPECT_EQ(forward_packets(make_syn(), 100), 0);
+}
+
 TEST_P(NftablesKernelTest, FirstRetransmissionPassesBothRulesOfALink) {
   const Rule host = make_classified_rule();
   Rule network = host;

@@ -376,6 +376,16 @@ TEST_F(XdpProgramTest, RetransmissionsPassWithinTheirWindow) {
   EXPECT_EQ(count_passed_syns(specs[1], 200), 0);
 }
 
+// 18 s is 0.8 s beyond the period of an 8-bit timestamp.
+TEST_F(XdpProgramTest, ReplayAfter18SecondsIsNoRetransmission) {
+  Rule rule = make_strict_rule();
+  rule.classes = {.retransmitted_rate = kMaxRuleRate};
+  set_rule(rule);
+  EXPECT_EQ(count_passed_syns(make_syn(), 200), kMinBurstSize);
+  std::this_thread::sleep_for(18s);
+  EXPECT_EQ(count_passed_syns(make_syn(), 200), 0);
+}
+
 TEST_F(XdpProgramTest, RetransmissionsSurviveOneSecondOfTheDesignRate) {
   Rule rule = make_strict_rule();
   rule.classes = {.retransmitted_rate = kMaxRuleRate};

@@ -178,6 +178,23 @@ TEST_F(ForwarderTest, RetransmittedClassPassesEachClientsSecondSyn) {
   EXPECT_NEAR(get_rate("flood", "delivered_count"), 10, 2);
 }
 
+TEST_F(ForwarderTest, ReplayAfterTheWindowIsNoRetransmission) {
+  add_rule(kMinRuleRate, {}, ClientClasses{.retransmitted_rate = kMaxRuleRate});
+  PacketSpec syn{parse_address("192.0.2.1").value(), parse_address("198.18.0.1").value()};
+  const auto count_passed_syns = [&](TimePoint now) {
+    rules_.advance_time(now);
+    int passed_count = 0;
+    for (syn.tcp_sequence = 0; syn.tcp_sequence < 100; ++syn.tcp_sequence)
+      passed_count += rules_.admit_packet("edge", wire::DIRECTION_IN, syn) ? 1 : 0;
+    return passed_count;
+  };
+  TimePoint now(1s);
+  count_passed_syns(now);
+  EXPECT_EQ(count_passed_syns(now += 1s), 100);
+  for (Duration delay = 5s; delay <= 40s; delay += 1s)
+    EXPECT_EQ(count_passed_syns(now += delay), 0);
+}
+
 TEST_F(ForwarderTest, FloodThatRepeatsItsSynsFillsTheRetransmittedClass) {
   get_flood()["retransmits"] = true;
   add_rule({10}, {}, ClientClasses{.retransmitted_rate = {400}});
