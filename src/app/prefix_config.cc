@@ -47,6 +47,7 @@ PrefixSettings read_prefix_settings(const TomlTable& table, std::span<const Link
       table.contains("never_limit_sources") && settings.exempt_sources.empty();
   settings.capacity = read_packet_capacity(table, "capacity_pps");
   settings.link_capacity = read_line_capacity(table, "capacity_bps");
+  if (table.contains("multihomed")) settings.is_multihomed = table.get_bool("multihomed", false);
   if (table.contains("scrubber"))
     settings.scrubber = read_scrubber(table.get_table("scrubber"), links);
   // One list may serve a host's IPv4 and IPv6 entries.

@@ -27,7 +27,7 @@ void widen_prefixes(std::vector<Prefix>& prefixes, size_t max_count) {
 // Returns `setting` of the longest entry that contains `destination` and has it.
 template <typename T>
 std::optional<T> find_setting(std::span<const PrefixSettings> entries, const Prefix& destination,
-                              std::optional<T> PrefixSettings::* setting) {
+                              std::optional<T> PrefixSettings::*setting) {
   const PrefixSettings* longest = nullptr;
   for (const PrefixSettings& entry : entries) {
     if (entry.*setting && entry.prefix.contains(destination) &&
@@ -46,7 +46,8 @@ PrefixSettings collect_prefix_settings(std::span<const PrefixSettings> entries,
       .link_capacity = find_setting(entries, destination, &PrefixSettings::link_capacity),
       .mode = find_setting(entries, destination, &PrefixSettings::mode),
       .verdict_policy = find_setting(entries, destination, &PrefixSettings::verdict_policy),
-      .scrubber = find_setting(entries, destination, &PrefixSettings::scrubber)};
+      .scrubber = find_setting(entries, destination, &PrefixSettings::scrubber),
+      .is_multihomed = find_setting(entries, destination, &PrefixSettings::is_multihomed)};
   int sources_length = -1;
   for (const PrefixSettings& entry : entries) {
     if (entry.prefix.contains(destination) &&
@@ -58,6 +59,7 @@ PrefixSettings collect_prefix_settings(std::span<const PrefixSettings> entries,
   }
   for (const PrefixSettings& entry : entries) {
     if (!destination.contains(entry.prefix)) continue;
+    if (entry.is_multihomed == true) result.is_multihomed = true;
     result.exempt_sources = unite_prefixes(std::move(result.exempt_sources), entry.exempt_sources);
   }
   return result;

@@ -30,6 +30,7 @@ struct PrefixSettings {
   std::optional<wire::RequesterMode> mode;
   std::optional<wire::VerdictPolicy> verdict_policy;
   std::optional<ScrubberSettings> scrubber;
+  std::optional<bool> is_multihomed;  // Packets from it may bypass this member's probes.
 };
 
 // Takes each setting from the longest entry that contains `destination` and sets it. A rule for

@@ -9,7 +9,7 @@ namespace bifrost {
 namespace {
 
 auto get_link_key(const LinkOverride& choice) {
-  return std::tuple(choice.asn(), choice.link(), choice.direction());
+  return std::tuple(choice.asn(), choice.link(), choice.direction(), choice.selects_requests());
 }
 
 bool replaces_override(const TargetEntry& later, const TargetEntry& earlier,

@@ -30,9 +30,10 @@ std::string get_register_name(const wire::TargetRegister& value) {
     case wire::TargetRegister::kWebhookRate:
       return "webhook_rate";
     case wire::TargetRegister::kLinkOverride:
-      return fmt::format("override {} {} {}", value.link_override().asn(),
+      return fmt::format("override {} {} {}{}", value.link_override().asn(),
                          value.link_override().link(),
-                         static_cast<int>(value.link_override().direction()));
+                         static_cast<int>(value.link_override().direction()),
+                         value.link_override().selects_requests() ? " requests" : "");
     case wire::TargetRegister::kFloodSilence:
       return "flood_silence";
     case wire::TargetRegister::kTimedSilence:

@@ -49,6 +49,7 @@ struct IncidentSettings {
   std::optional<TimePoint> latest_alert_time;
   // At most one per directed link and vector. With MODE_AUTOMATIC, `rate_pps` is a lower bound.
   std::vector<wire::IncidentEvent::LinkOverride> link_overrides;
+  std::vector<wire::IncidentEvent::LinkOverride> request_overrides;  // With `selects_requests`.
   bool may_lack_override = false;  // Another replica may have acknowledged one.
   // For an aggregate: the sorted destinations of the alerts to whose drivers it may leave a flood.
   std::vector<Prefix> hosts;
@@ -66,6 +67,7 @@ struct IncidentSettings {
   wire::RequesterMode mode = wire::REQUESTER_MODE_AUTOMATIC;
   wire::VerdictPolicy verdict_policy = wire::VERDICT_POLICY_STRICT;
   std::optional<ScrubberSettings> scrubber;
+  bool is_multihomed = false;
   // What the other targets would send to the same scrubber without their limits.
   PacketRate other_scrubbed_rate;
   BitRate other_scrubbed_line_rate;

@@ -135,6 +135,10 @@ IncidentSettings TargetSettingsBuilder::build_settings(const IncidentRecord& inc
   ToleratedRates rates = catalog_.get_tolerated_rates(incident);
   const TrafficRate scrubbed =
       prefix.scrubber ? sum_scrubbed_rates(incident, prefix.scrubber->link) : TrafficRate{};
+  std::vector<LinkOverride> link_overrides;
+  std::vector<LinkOverride> request_overrides;
+  for (LinkOverride& choice : catalog_.get_target_overrides(incident))
+    (choice.selects_requests() ? request_overrides : link_overrides).push_back(std::move(choice));
   return {.id = incident.id,
           .filter = incident.filter,
           .merged_ids = std::move(served_ids),
@@ -144,7 +148,8 @@ IncidentSettings TargetSettingsBuilder::build_settings(const IncidentRecord& inc
           .tolerated_rate = rates.rate,
           .min_automatic_rate = rates.min_automatic_rate,
           .vector_rates = std::move(rates.vector_rates),
-          .link_overrides = catalog_.get_target_overrides(incident),
+          .link_overrides = std::move(link_overrides),
+          .request_overrides = std::move(request_overrides),
           .hosts = list_hosts(incident),
           .full_members = list_full_members(incident),
           .aggregate_leases = std::move(aggregate_leases),
@@ -155,6 +160,7 @@ IncidentSettings TargetSettingsBuilder::build_settings(const IncidentRecord& inc
           .mode = prefix.mode.value_or(wire::REQUESTER_MODE_AUTOMATIC),
           .verdict_policy = prefix.verdict_policy.value_or(verdict_policy_),
           .scrubber = std::move(prefix.scrubber),
+          .is_multihomed = prefix.is_multihomed.value_or(false),
           .other_scrubbed_rate = {scrubbed.pps},
           .other_scrubbed_line_rate = {scrubbed.line_bps},
           .members = std::move(members),

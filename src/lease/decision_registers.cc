@@ -27,7 +27,7 @@ std::string get_link_key_prefix(const wire::LeaseStatus& lease) {
 
 std::optional<Prefix> find_destination(const wire::LeaseStatus& status) {
   const Result<Lease> lease = from_wire(status);
-  return lease ? std::optional(lease->match.filter.destination) : std::nullopt;
+  return lease ? std::optional(get_owned_prefix(lease->match.filter)) : std::nullopt;
 }
 
 std::string get_decision_key(const wire::Decision& decision) {

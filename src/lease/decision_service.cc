@@ -242,7 +242,7 @@ void DecisionService::record_revocation(const wire::LeaseStatus& status, const s
       return is_live(state) && lease.requester == revoked->requester &&
              lease.match.link != revoked->match.link &&
              enforcers_.get_decisions().has_shared_rules(lease.match.link, revoked->match.link) &&
-             lease.match.filter.destination.overlaps(revoked->match.filter.destination);
+             get_owned_prefix(lease.match.filter).overlaps(get_owned_prefix(revoked->match.filter));
     };
     std::ranges::move(enforcers_.list_leases(limits_link, enforcer.name),
                       std::back_inserter(leases));

@@ -19,17 +19,17 @@ struct LaterApproval {
 
   // True if it undoes what the revocation of `revoked` means for `subject`.
   bool lifts_revocation(const Lease& revoked, uint64_t time, const Lease& subject) const {
-    const Prefix& destination = lease->match.filter.destination;
+    const Prefix& destination = get_owned_prefix(lease->match.filter);
     // Revoking all leases adds one decision for each target of an incident.
     const bool is_same_decision = own_revocation_time == time &&
                                   subject.incident_id == lease->incident_id &&
-                                  revoked.match.filter.destination != destination;
+                                  get_owned_prefix(revoked.match.filter) != destination;
     const bool has_ended_lease =
         !own_revocation_time && has_incident_id(*lease, revoked.incident_id);
     return ((was_revoked && (has_ended_lease || is_same_decision)) ||
             lease->incident_id == revoked.incident_id) &&
-           (destination.contains(subject.match.filter.destination) ||
-            destination.contains(revoked.match.filter.destination));
+           (destination.contains(get_owned_prefix(subject.match.filter)) ||
+            destination.contains(get_owned_prefix(revoked.match.filter)));
   }
 };
 
@@ -52,7 +52,8 @@ bool DecisionTable::is_in_scope(const Lease& lease, wire::LeaseAction action,
     return is_same_incident && is_same_link && lease.match.direction == subject.match.direction &&
            bifrost::contains(subject.match.filter, lease.match.filter);
   }
-  const bool overlaps = lease.match.filter.destination.overlaps(subject.match.filter.destination);
+  const bool overlaps =
+      get_owned_prefix(lease.match.filter).overlaps(get_owned_prefix(subject.match.filter));
   return action == wire::LEASE_ACTION_REVOKED
              ? overlaps && has_shared_rules(lease.match.link, subject.match.link)
              : is_same_incident || overlaps;
@@ -246,7 +247,8 @@ bool DecisionTable::is_partly_revoked(const Lease& lease, TimePoint now) const {
         (!is_same_incident && now >= scope.hold_end)) {
       continue;
     }
-    if (scope.lease.match.filter.destination.contains(lease.match.filter.destination)) return false;
+    if (get_owned_prefix(scope.lease.match.filter).contains(get_owned_prefix(lease.match.filter)))
+      return false;
     has_revocation = true;
   }
   return has_revocation;

@@ -123,6 +123,7 @@ Result<Lease> create_lease(Asn requester, const std::string& incident_id,
       .is_dry_run = limit.is_dry_run()};
   BIFROST_ASSIGN(lease.bit_rate, read_bit_rate(limit.rate_bps()));
   BIFROST_ASSIGN(lease.match.filter, from_wire(limit.filter()));
+  lease.is_forgery_proven = limit.is_forgery_proven() && is_source_keyed(lease.match.filter);
   BIFROST_ASSIGN(lease.classes, read_classes(limit.classes(), lease.match.filter.vector));
   lease.id = compute_lease_id(lease);
   return lease;
@@ -151,6 +152,7 @@ wire::LeaseStatus to_wire(const Lease& lease, wire::LeaseState state, std::strin
   limit.set_placement(lease.placement);
   limit.set_mean_length(lease.mean_length);
   limit.set_lacks_flood(lease.lacks_flood);
+  limit.set_is_forgery_proven(lease.is_forgery_proven);
   if (lease.classes) {
     limit.mutable_classes()->set_verified_pps(lease.classes->verified_rate.pps);
     limit.mutable_classes()->set_retransmitted_pps(lease.classes->retransmitted_rate.pps);

@@ -43,6 +43,7 @@ struct Lease {
   std::optional<BitRate> bit_rate;  // With the precision of a float, like the classes' rates.
   bool is_dry_run = false;          // By the requester's choice. The policy can also make it one.
   PeerScope peer_scope;             // The hosting member's choice. to_wire() omits it.
+  bool is_forgery_proven = false;   // See wire::Limit.
 };
 
 bool has_incident_id(const Lease& lease, const std::string& incident_id);  // Own or merged.

@@ -39,7 +39,8 @@ size_t get_fields_size(const Fields& fields) {
 
 uint8_t select_version(const Lease& lease) {
   const RuleFeatures features = get_required_features(lease);
-  if ((features & ~kRevision1RuleFeatures) != 0) return kExtendedVersion;
+  if ((features & ~kRevision1RuleFeatures) != 0 || is_source_keyed(lease.match.filter))
+    return kExtendedVersion;
   return features != 0 ? kClassifiedVersion : kPlainVersion;
 }
 

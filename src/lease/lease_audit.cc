@@ -211,7 +211,7 @@ std::vector<wire::LeaseStatus> LeaseAudit::list_expired_leases(Asn requester,
   for (const auto& [unix_ms, lease_id] : std::ranges::subrange(first, expired_leases_.end())) {
     const wire::LeaseStatus& status = *find_status(lease_id);
     if (status.requester_asn() != requester.value) continue;
-    const auto destination = from_wire(get_destination(status.limit().filter()));
+    const auto destination = from_wire(get_owned_prefix(status.limit().filter()));
     if (destination && watched.contains(*destination)) leases.push_back(status);
   }
   return leases;

@@ -60,10 +60,13 @@ Result<> check_policy(const Lease& lease, const Link& link, const Policy& policy
 Result<> check_destination(const Lease& lease, const Policy& policy) {
   const RequesterPolicy& requester = policy.get_requester_policy(lease.requester);
   const Prefix& destination = lease.match.filter.destination;
+  const Prefix& owned_prefix = get_owned_prefix(lease.match.filter);
   const int min_length = destination.address.is_ipv6 ? requester.min_ipv6_prefix_length
                                                      : requester.min_ipv4_prefix_length;
-  if (destination.length < min_length) {
-    return make_input_error("destination {} is shorter than /{}", destination, min_length);
+  if (owned_prefix.length < min_length) {
+    return make_input_error("{} {} is shorter than /{}",
+                            is_source_keyed(lease.match.filter) ? "source" : "destination",
+                            owned_prefix, min_length);
   }
   for (const Prefix& protected_destination : policy.protected_destinations) {
     if (protected_destination.overlaps(destination)) {
@@ -79,11 +82,12 @@ Result<> check_destination(const Lease& lease, const Policy& policy) {
 std::optional<wire::LeaseStatus> check_limit(const Lease& lease, const Roster& roster,
                                              const std::vector<Link>& links, const Policy& policy,
                                              uint64_t requester_roster_version) {
-  const Prefix& destination = lease.match.filter.destination;
-  if (!roster.may_protect(lease.requester, destination)) {
+  const Prefix& owned_prefix = get_owned_prefix(lease.match.filter);
+  if (is_source_keyed(lease.match.filter) ? !roster.owns_source(lease.requester, owned_prefix)
+                                          : !roster.may_protect(lease.requester, owned_prefix)) {
     return make_refusal(
         lease, wire::REFUSAL_FORBIDDEN,
-        fmt::format("the roster does not let {} protect {}", lease.requester, destination));
+        fmt::format("the roster does not let {} protect {}", lease.requester, owned_prefix));
   }
   if (lease.placement == wire::PLACEMENT_REDIRECT) {
     const Result<> result = check_redirect(lease, links);
@@ -95,6 +99,10 @@ std::optional<wire::LeaseStatus> check_limit(const Lease& lease, const Roster& r
   if (link == links.end() || !(link->probe || (link->is_sampled && is_inbound))) {
     return make_refusal(lease, wire::REFUSAL_INVALID,
                         fmt::format("the member has no probed link {}", lease.match.link));
+  }
+  if (is_source_keyed(lease.match.filter) && !link->probe) {
+    return make_refusal(lease, wire::REFUSAL_INVALID,
+                        fmt::format("a source-keyed limit needs a probe on link {}", link->id));
   }
   const Link view = link->get_requester_view(requester_roster_version);
   if (const Result<> result =

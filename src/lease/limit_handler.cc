@@ -129,8 +129,8 @@ wire::PolicyMode LimitHandler::select_mode(const Lease& lease) const {
   if (const auto live = enforcers_.find_live_lease(lease.id); live && has_rule(live->state())) {
     return policy_.get_requester_policy(lease.requester).mode;
   }
-  const wire::PolicyMode mode = select_policy_mode(policy_, *roster_.get(), local_asn_,
-                                                   lease.requester, lease.match.filter.destination);
+  const wire::PolicyMode mode = select_policy_mode(
+      policy_, *roster_.get(), local_asn_, lease.requester, get_owned_prefix(lease.match.filter));
   const auto link = std::ranges::find(links_, lease.match.link, &Link::id);
   const bool is_operators_order = lease.requester == local_asn_ && lease.lacks_flood;
   if (mode != wire::POLICY_MODE_AUTOMATIC || link == links_.end() || !link->is_sampled ||

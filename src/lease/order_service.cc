@@ -161,7 +161,7 @@ void OrderService::record_merges(const Lease& lease) {
   std::vector<std::string> ids = enforcers_->get_decisions().list_deciding_incidents(lease);
   const auto overlaps = [&](const Lease& other, wire::LeaseState /*state*/) {
     return other.requester == lease.requester && other.incident_id != lease.incident_id &&
-           other.match.filter.destination.overlaps(lease.match.filter.destination);
+           get_owned_prefix(other.match.filter).overlaps(get_owned_prefix(lease.match.filter));
   };
   for (const wire::LeaseStatus& status : enforcers_->list_leases(overlaps)) {
     ids.push_back(status.incident_id());
@@ -293,7 +293,7 @@ wire::EnforcementReport OrderService::build_report(Asn origin, const Prefix& wat
   const auto is_reported = [&](const Lease& lease, wire::LeaseState state) {
     if (lease.requester != origin || needs_order_after_move(lease)) return false;
     if (is_live(state)) --free_requester_rules;
-    if (!lease.match.filter.destination.overlaps(watched)) return false;
+    if (!get_owned_prefix(lease.match.filter).overlaps(watched)) return false;
     if (!has_rule(state)) blocked_leases.emplace(lease.id, lease);
     // A new incident must not adopt a closed one's lease whose removal is not confirmed yet.
     const LeaseVerdict verdict = enforcers_->get_verdict(lease);

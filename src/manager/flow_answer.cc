@@ -8,6 +8,7 @@ namespace bifrost {
 void add_flow_links(const IncomingRequest& request, const ProbeClient& probes, const Roster& roster,
                     Asn local_asn, wire::QueryAnswer& answer) {
   const wire::Query& message = request.request->query();
+  if (message.has_source()) return;  // The collector indexes its flows by destination.
   FlowQuery query{.filters = *decode_watched_filters(message.watch()),
                   .reference_time = request.reference.time,
                   .is_local = request.origin == local_asn};

@@ -301,7 +301,7 @@ void QueryResponder::finish_link(PendingQuery& query, const Link* link,
 
 wire::EnforcementReport QueryResponder::build_report(const IncomingRequest& request) const {
   return report_enforcement_(
-      request.origin, *from_wire(get_destination(request.request->query().watch().filter())));
+      request.origin, *from_wire(get_owned_prefix(request.request->query().watch().filter())));
 }
 
 void QueryResponder::send_answer(PendingQuery& query) const {

@@ -82,6 +82,13 @@ bool TrafficFilter::matches(const DigestInput& input) const {
          pattern.matches(input);
 }
 
+TrafficFilter make_source_filter(const Prefix& source, uint16_t destination_port) {
+  return {.destination = make_prefix(source.address, 0),
+          .vector = wire::VECTOR_UDP,
+          .destination_port = destination_port,
+          .pattern = {.sources = {source}}};
+}
+
 bool has_ports(Vector vector) {
   const std::optional<uint8_t> protocol = get_vector_definition(vector, false).protocol;
   return protocol == kProtocolTcp || protocol == kProtocolUdp;
@@ -122,7 +129,12 @@ Result<> validate_filter(const TrafficFilter& filter) {
 
 wire::TrafficFilter to_wire(const TrafficFilter& filter) {
   wire::TrafficFilter message;
-  if (filter.pattern.is_empty()) {
+  if (is_source_keyed(filter)) {
+    *message.mutable_source() = to_wire(get_owned_prefix(filter));
+    HeaderPattern conditions = filter.pattern;
+    conditions.sources.clear();
+    if (!conditions.is_empty()) *message.mutable_pattern() = to_wire(conditions);
+  } else if (filter.pattern.is_empty()) {
     *message.mutable_destination() = to_wire(filter.destination);
   } else {
     wire::HeaderPattern& pattern = *message.mutable_pattern() = to_wire(filter.pattern);
@@ -138,7 +150,7 @@ wire::TrafficFilter to_wire(const TrafficFilter& filter) {
 
 wire::TrafficFilter encode_watched_filter(const TrafficFilter& filter) {
   wire::TrafficFilter message = to_wire(filter);
-  if (filter.pattern.is_extended()) {
+  if (filter.pattern.is_extended() && !is_source_keyed(filter)) {
     *message.mutable_pattern()->mutable_destination() = to_wire(filter.destination);
   }
   return message;
@@ -155,8 +167,12 @@ Result<TrafficFilter> from_wire(const wire::TrafficFilter& message) {
     return make_input_error("unknown vector {}", static_cast<int>(message.vector()));
   }
   TrafficFilter filter{.vector = message.vector()};
-  BIFROST_ASSIGN(filter.destination, from_wire(get_destination(message)));
+  BIFROST_ASSIGN(filter.destination, from_wire(get_owned_prefix(message)));
   BIFROST_ASSIGN(filter.pattern, from_wire(message.pattern()));
+  if (message.has_source()) {
+    filter.pattern.sources.push_back(filter.destination);
+    filter.destination = make_prefix(filter.destination.address, 0);
+  }
   BIFROST_ASSIGN(filter.source_port, read_optional_u16(message.has_source_port(),
                                                        message.source_port(), "source_port"));
   BIFROST_ASSIGN(filter.destination_port,
@@ -166,6 +182,11 @@ Result<TrafficFilter> from_wire(const wire::TrafficFilter& message) {
                  read_optional_u16(message.has_upper_layer_length(), message.upper_layer_length(),
                                    "upper_layer_length"));
   BIFROST_TRY(validate_filter(filter));
+  if (is_source_keyed(filter) != message.has_source() ||
+      (message.has_source() && !get_destination(message).address().empty())) {
+    return make_input_error(
+        "a source-keyed filter needs source, the vector udp, destination_port and no destination");
+  }
   return filter;
 }
 

@@ -58,6 +58,18 @@ struct TrafficFilter {
   auto operator<=>(const TrafficFilter&) const = default;
 };
 
+// A source-keyed filter matches the UDP packets from one prefix to one port of any destination. The
+// requester's authority then rests on that prefix. Further conditions may narrow it.
+TrafficFilter make_source_filter(const Prefix& source, uint16_t destination_port);
+inline bool is_source_keyed(const TrafficFilter& filter) {
+  return filter.destination.length == 0 && filter.pattern.sources.size() == 1 &&
+         filter.vector == wire::VECTOR_UDP && filter.destination_port;
+}
+// Returns the prefix that the requester of `filter` must own.
+inline const Prefix& get_owned_prefix(const TrafficFilter& filter) {
+  return is_source_keyed(filter) ? filter.pattern.sources.front() : filter.destination;
+}
+
 // True if a filter with `vector` may set ports.
 bool has_ports(Vector vector);
 
@@ -77,6 +89,9 @@ wire::TrafficFilter to_wire(const TrafficFilter& filter);
 // accepts the result, and counts without the extended conditions.
 wire::TrafficFilter encode_watched_filter(const TrafficFilter& filter);
 const wire::Prefix& get_destination(const wire::TrafficFilter& message);
+inline const wire::Prefix& get_owned_prefix(const wire::TrafficFilter& message) {
+  return message.has_source() ? message.source() : get_destination(message);
+}
 // Includes validate_filter().
 Result<TrafficFilter> from_wire(const wire::TrafficFilter& message);
 

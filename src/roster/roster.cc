@@ -81,6 +81,23 @@ bool Roster::is_sole_protector(Asn asn, const Prefix& prefix) const {
          });
 }
 
+bool Roster::owns_source(Asn asn, const Prefix& source) const {
+  const Member* owner = find_member(asn);
+  if (owner == nullptr || !owner->may_protect(source)) return false;
+  // Of nested prefixes, the longest sorts last.
+  const Prefix& own_prefix = *std::find_if(
+      std::make_reverse_iterator(std::ranges::upper_bound(owner->prefixes, source)),
+      owner->prefixes.rend(), [&](const Prefix& prefix) { return prefix.contains(source); });
+  return std::ranges::none_of(get_members(), [&](const Member& member) {
+    if (member.asn == asn) return false;
+    for (auto prefix = std::ranges::upper_bound(member.prefixes, own_prefix);
+         prefix != member.prefixes.end() && own_prefix.contains(*prefix); ++prefix) {
+      if (prefix->overlaps(source)) return true;
+    }
+    return false;
+  });
+}
+
 bool Roster::may_protect(Asn asn, const Prefix& destination) const {
   const Member* member = find_member(asn);
   return member != nullptr && member->may_protect(destination);

@@ -62,6 +62,9 @@ class Roster {
   bool may_protect(Asn asn, const Prefix& destination) const;
   // True if `asn` may protect `prefix` and no other member may protect any part of it.
   bool is_sole_protector(Asn asn, const Prefix& prefix) const;
+  // True if `asn` may sample, trace and limit the packets from `source`: it may protect that
+  // prefix, and no other member has a longer one for any part of it.
+  bool owns_source(Asn asn, const Prefix& source) const;
 
   bool operator==(const Roster&) const = default;
 

@@ -90,6 +90,8 @@ std::optional<DestinationSummary> decode_slots(const wire::IndexSet& message) {
 
 std::optional<QueryScope> get_query_scope(const wire::Query& query, const TimeEstimate& reference,
                                           bool has_leases) {
+  // Summaries omit the destinations outside the alliance, to which a member's own sources may send.
+  if (query.has_source()) return std::nullopt;
   const TimePoint earliest = reference.time - reference.error;
   QueryScope scope{.slots = std::vector<DestinationSlot>(),
                    .start = earliest,

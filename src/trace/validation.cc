@@ -48,6 +48,8 @@ Result<> validate_sampled_links(const wire::Query& query) {
 Result<> validate_query(const wire::Query& query, const Member& origin) {
   BIFROST_TRY(validate_samples(query.samples(), origin));
   BIFROST_TRY(validate_sampled_links(query));
+  if (query.samples_all_links() || query.watch().filter().has_source())
+    return make_input_error("samples_all_links and a source-keyed watch need the query's source");
   if (!query.has_watch()) return {};
   BIFROST_ASSIGN(const auto filters, decode_watched_filters(query.watch()));
   const Prefix& destination = filters.front().destination;
@@ -55,6 +57,27 @@ Result<> validate_query(const wire::Query& query, const Member& origin) {
     return make_error(ErrorCode::kForbidden, "{} may not watch {}", origin.asn, destination);
   }
   return {};
+}
+
+Result<> validate_source_query(const wire::Query& query, Asn origin, const Roster& roster) {
+  BIFROST_ASSIGN(const Prefix source, from_wire(query.source()));
+  if (!roster.owns_source(origin, source)) {
+    return make_error(ErrorCode::kForbidden, "{} may not trace packets from {}", origin, source);
+  }
+  if (query.has_limit_request() || query.is_survey() || !query.sampled_links().empty() ||
+      (query.samples_all_links() && !query.has_watch())) {
+    return make_input_error("a query with source may only look up samples, watch and sample");
+  }
+  BIFROST_ASSIGN(const auto samples, SampleBatchView::create(query.samples()));
+  for (size_t index = 0; index < samples.size(); ++index) {
+    if (const IpAddress address = samples.get_input(index).get_source(); !source.contains(address))
+      return make_error(ErrorCode::kForbidden, "sample source {} is outside {}", address, source);
+  }
+  if (!query.has_watch()) return {};
+  BIFROST_ASSIGN(const auto filters, decode_watched_filters(query.watch()));
+  if (is_source_keyed(filters.front()) && source.contains(get_owned_prefix(filters.front())))
+    return {};
+  return make_error(ErrorCode::kForbidden, "the watch is not source-keyed within {}", source);
 }
 
 bool is_valid_gap(const wire::Gap& gap) {
@@ -143,9 +166,10 @@ Result<std::vector<TrafficFilter>> decode_watched_filters(const wire::Watch& wat
   BIFROST_ASSIGN(filters.front(), from_wire(watch.filter()));
   for (const wire::TrafficFilter& message : watch.further_filters()) {
     BIFROST_ASSIGN(filters.emplace_back(), from_wire(message));
-    if (!filters.front().destination.contains(filters.back().destination)) {
-      return make_input_error("the further filter's destination {} is outside {}",
-                              filters.back().destination, filters.front().destination);
+    if (is_source_keyed(filters.back()) != is_source_keyed(filters.front()) ||
+        !get_owned_prefix(filters.front()).contains(get_owned_prefix(filters.back()))) {
+      return make_input_error("the further filter's destination or source {} is outside {}",
+                              get_owned_prefix(filters.back()), get_owned_prefix(filters.front()));
     }
   }
   return filters;
@@ -155,6 +179,7 @@ Result<> validate_request(const wire::Request& request, Asn origin, const Roster
   const Member* member = roster.find_member(origin);
   if (!member) return make_error(ErrorCode::kForbidden, "{} is not in the roster", origin);
   if (!request.incident_id().empty()) BIFROST_TRY(validate_name(request.incident_id()));
+  if (request.query().has_source()) return validate_source_query(request.query(), origin, roster);
   if (request.has_query()) return validate_query(request.query(), *member);
   if (!request.has_order()) return make_input_error("the request is neither a query nor an order");
   // Relays check this too, because a parsed entry takes many times its serialized size.

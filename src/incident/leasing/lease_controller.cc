@@ -36,6 +36,11 @@ constexpr size_t kMaxLeasesPerMember = 1024;
 // Each other replica, and each lost disk, can leave one duplicate that this replica lacks.
 constexpr size_t kMaxAdoptedIdsPerMember = 8;
 
+LeaseKind get_lease_kind(const wire::Limit& limit) {
+  if (limit.placement() == wire::PLACEMENT_REDIRECT) return LeaseKind::kRedirect;
+  return limit.filter().has_source() ? LeaseKind::kSourceLimit : LeaseKind::kLimit;
+}
+
 // The clients' rate is an estimate, so a class is lowered more reluctantly than it is raised.
 bool needs_update(const TrackedLease& lease, const wire::Limit& limit) {
   const auto has_changed = [](double old_pps, double new_pps, double min_reduction_factor) {
@@ -50,7 +55,8 @@ bool needs_update(const TrackedLease& lease, const wire::Limit& limit) {
                      kMinClassReductionFactor) ||
          has_changed(old.classes().retransmitted_pps(), limit.classes().retransmitted_pps(),
                      kMinClassReductionFactor) ||
-         old.placement() != limit.placement() || old.is_dry_run() != limit.is_dry_run();
+         old.placement() != limit.placement() || old.is_dry_run() != limit.is_dry_run() ||
+         (limit.is_forgery_proven() && !old.is_forgery_proven());
 }
 
 void record_own_count(const DirectedLink& link, TrackedLease& lease) {
@@ -159,8 +165,7 @@ bool LeaseController::has_room_for(const LeaseKey& key) const {
 
 std::optional<LeaseKey> LeaseController::parse_key(Asn asn, const wire::LeaseStatus& status) const {
   const wire::Limit& limit = status.limit();
-  if ((limit.placement() == wire::PLACEMENT_REDIRECT) != (kind_ == LeaseKind::kRedirect))
-    return std::nullopt;
+  if (get_lease_kind(limit) != kind_) return std::nullopt;
   const auto rule = from_wire(limit.filter());
   if (!rule || !validate_name(limit.link()) || !validate_name(status.incident_id()) ||
       !wire::Direction_IsValid(limit.direction())) {
@@ -195,7 +200,7 @@ void LeaseController::record_status(const LeaseKey& key, const wire::LeaseStatus
   if (!lease.status || lease.status->state() != status.state()) {
     spdlog::info(
         "incident {}: {} at {} link {} is {}{}", incident_id_,
-        kind_ == LeaseKind::kLimit ? fmt::format("limit of {:.0f} pps", rate_pps) : "redirect",
+        kind_ != LeaseKind::kRedirect ? fmt::format("limit of {:.0f} pps", rate_pps) : "redirect",
         key.link.asn, key.link.id, to_string(status.state()),
         status.detail().empty() ? "" : ": " + quote_text(status.detail()));
   }

@@ -18,7 +18,7 @@ namespace bifrost {
 
 using MemberNonces = google::protobuf::RepeatedPtrField<wire::MemberNonce>;
 
-enum class LeaseKind { kLimit, kRedirect };
+enum class LeaseKind { kLimit, kRedirect, kSourceLimit };
 
 class LeaseController {
  public:

@@ -73,6 +73,7 @@ wire::LeaseStatus bound_lease_status(const wire::LeaseStatus& status, const Traf
   limit.set_placement(reported.placement());
   limit.set_mean_length(reported.mean_length());
   limit.set_lacks_flood(reported.lacks_flood());
+  limit.set_is_forgery_proven(reported.is_forgery_proven());
   if (reported.has_classes()) {
     limit.mutable_classes()->set_verified_pps(reported.classes().verified_pps());
     limit.mutable_classes()->set_retransmitted_pps(reported.classes().retransmitted_pps());
