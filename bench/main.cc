@@ -5,6 +5,7 @@
 #include "bench/alternatives/filters.h"
 #include "bench/clients/clients.h"
 #include "bench/congestion.h"
+#include "bench/cost.h"
 #include "bench/data_plane.h"
 #include "bench/history.h"
 #include "bench/incident.h"
@@ -26,6 +27,7 @@ int main(int argc, char** argv) {
                "bifrost-bench");
   app.require_subcommand(1);
   bifrost::bench::add_incident_benchmark(app);
+  bifrost::bench::add_cost_benchmark(app);
   bifrost::bench::add_clients_benchmark(app);
   bifrost::bench::add_victims_benchmark(app);
   bifrost::bench::add_congestion_benchmark(app);

@@ -9,12 +9,15 @@ namespace bifrost::lab {
 namespace {
 
 constexpr Duration kScrapeTimeout = 1s;
+constexpr size_t kSamplingThreadCount = 8;
 
 // Returns null if the daemon does not answer. Omits counters that are zero.
 Json scrape_counters(const NodeLayout& node) {
   const Result<HttpResponse> response =
       HttpClient::create({to_string(node.metrics), "", kScrapeTimeout})
-          .and_then([](const auto& client) { return client->send({"GET", "/metrics"}); });
+          .and_then([](const auto& client) {
+            return client->send({"GET", "/metrics"});
+          });
   if (!response) return {};
   Json counters = Json::object();
   std::istringstream lines(response->body);
@@ -56,6 +59,11 @@ void record_usage(Playback& playback, const NodeLayout& node, size_t sample_inde
   if (clock_getcpuclockid(pid, &cpu_clock) != 0 || clock_gettime(cpu_clock, &cpu_time) != 0) return;
   const double time_s = playback.clock.get_time_s();
   const Path status_file = fmt::format("/proc/{}/status", pid);
+  Json counters = scrape_counters(node);
+  if (const uint64_t count = playback.supervisor.get_sync_count(node.id);
+      count > 0 && !counters.is_null()) {
+    counters["lab_syncs_total"] = count;
+  }
   playback.history.append(
       "usage",
       {{"sample", sample_index},
@@ -65,19 +73,29 @@ void record_usage(Playback& playback, const NodeLayout& node, size_t sample_inde
        {"peak_resident_bytes", read_kernel_number(status_file, 0, "VmHWM:") << 10},
        {"descriptor_count", count_descriptors(pid)},
        {"disk_bytes", sum_file_bytes(playback.layout.paths.get_data_directory(node.id))},
-       {"counters", scrape_counters(node)}},
+       {"counters", std::move(counters)}},
       time_s);
+}
+
+// Samples every kSamplingThreadCount-th network, starting with `thread_index`.
+void record_networks(Playback& playback, size_t thread_index, size_t sample_index) {
+  const std::vector<const NetworkLayout*> networks = playback.layout.list_local_networks();
+  for (size_t index = thread_index; index < networks.size(); index += kSamplingThreadCount) {
+    for (const NodeLayout* node : networks[index]->list_nodes()) {
+      record_usage(playback, *node, sample_index);
+    }
+  }
 }
 
 }  // namespace
 
 void start_usage_sampling(Playback& playback) {
   for (size_t index = 0; index < playback.scenario.usage_times_s.size(); ++index) {
-    playback.schedule_task(playback.scenario.usage_times_s[index], [&playback, index] {
-      for (const NetworkLayout* network : playback.layout.list_local_networks()) {
-        for (const NodeLayout* node : network->list_nodes()) record_usage(playback, *node, index);
-      }
-    });
+    for (size_t thread_index = 0; thread_index < kSamplingThreadCount; ++thread_index) {
+      playback.schedule_task(
+          playback.scenario.usage_times_s[index],
+          std::bind_front(record_networks, std::ref(playback), thread_index, index));
+    }
   }
 }
 
