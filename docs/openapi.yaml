@@ -2,7 +2,9 @@ openapi: 3.1.0
 info:
   title: Bifrost manager API
   version: "1"
-  description: Traces spoofed floods across an alliance and controls the resulting rate limits.
+  description: >-
+    Traces spoofed floods across an alliance and controls the resulting rate limits. A token that is
+    scoped to prefixes may call only the operations with `x-scoped: true`.
 security:
   - token: []
 
@@ -386,8 +388,31 @@ paths:
           content: {text/plain: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/session:
+    get:
+      operationId: getSession
+      summary: Show whom the token stands for, and what it may do
+      x-scoped: true
+      responses:
+        "200":
+          description: The caller.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, role, prefixes, asn, member_name, unix_s]
+                properties:
+                  name: {type: string, description: The actor in the audit log.}
+                  role: {enum: [operator, read_only]}
+                  prefixes: {type: [array, "null"], items: {type: string}, description: The scope. Null for the whole member.}
+                  asn: {type: integer}
+                  member_name: {type: string}
+                  unix_s: {type: number}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/version:
     get:
+      x-scoped: true
       operationId: getVersion
       summary: Get a version for the If-Match header of one change
       parameters:
@@ -1010,4 +1035,15 @@ components:
         baseline_pps: {type: number}
         peak_pps: {type: number}
         override: {$ref: "#/components/schemas/Override"}
+        text: {type: string, description: Of a note.}
+        changes:
+          type: array
+          description: Of a change to the settings, the roster or the keys. Null stands for an absent value.
+          items:
+            type: object
+            required: [name, old_value, new_value]
+            properties:
+              name: {type: string}
+              old_value: {type: [string, "null"]}
+              new_value: {type: [string, "null"]}
         leases: {$ref: "#/components/schemas/Leases"}

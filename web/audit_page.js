@@ -10,7 +10,8 @@ import {formatRuleRate} from './lease_controls.js';
 const ACTIONS = [
   'incident_opened', 'alert_repeated', 'incident_closed', 'tolerated_rate_set', 'link_override_set',
   'lease_requested', 'lease_accepted', 'lease_refused', 'lease_approved', 'lease_revoked',
-  'lease_revoked_all', 'lease_ended', 'lease_incident_closed',
+  'lease_revoked_all', 'lease_ended', 'lease_incident_closed', 'note_added', 'policy_changed',
+  'access_changed',
 ];
 
 /**
@@ -29,9 +30,13 @@ function renderAuditedLease(lease, action) {
 /** @param {AuditRecord} record */
 function renderDetail(record) {
   if (record.leases) return record.leases.map((lease) => renderAuditedLease(lease, record.action));
+  if (record.changes) {
+    return record.changes.map(({name, old_value: oldValue, new_value: newValue}) =>
+      h('div', {}, h('b', {}, name), `: ${oldValue || '(none)'} → ${newValue || '(none)'}`));
+  }
   const {override} = record;
   const facts = [
-    record.match || record.vector,
+    record.match || record.vector || record.text,
     record.tolerated_pps !== undefined && `${formatRate(record.tolerated_pps)} tolerated`,
     record.peak_pps !== undefined && `peak ${formatRate(record.peak_pps)}`,
     override && `${override.link} of AS${override.asn}: ${formatOverride(override)}`,

@@ -222,6 +222,8 @@ interface AuditRecord {
   tolerated_pps?: number;
   peak_pps?: number;
   leases?: Lease[];
+  text?: string;
+  changes?: {name: string; old_value: string | null; new_value: string | null}[];
 }
 
 // The console's own types.

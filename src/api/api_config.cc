@@ -5,14 +5,27 @@
 namespace bifrost {
 namespace {
 
+TokenRole read_role(const TomlTable& table) {
+  return table.get_choice("role", {"operator", "read_only"}) == "operator" ? TokenRole::kOperator
+                                                                           : TokenRole::kReadOnly;
+}
+
+// Returns null unless `table` has `prefixes`.
+std::shared_ptr<const AccessScope> read_scope(const TomlTable& table) {
+  if (!table.contains("prefixes")) return nullptr;
+  AccessScope scope{table.get_list("prefixes", parse_prefix)};
+  if (scope.prefixes.empty())
+    table.reject_value("prefixes", "the list is empty; omit it for access to the whole member");
+  scope.max_target_count =
+      table.get_integer("max_targets", 1, kMaxScopedTargetCount, scope.max_target_count);
+  return make_scope(std::move(scope));
+}
+
 std::vector<TokenConfig> read_tokens(const TomlTable& api) {
   std::vector<TokenConfig> tokens;
   for (const TomlTable& table : api.get_tables("tokens")) {
-    TokenConfig token{.name = table.get_name("name"),
-                      .role = table.get_choice("role", {"operator", "read_only"}) == "operator"
-                                  ? TokenRole::kOperator
-                                  : TokenRole::kReadOnly,
-                      .file = table.get_path("file")};
+    TokenConfig token{{table.get_name("name"), read_role(table), read_scope(table)},
+                      table.get_path("file")};
     if (std::ranges::count(tokens, token.name, &TokenConfig::name) > 0) {
       table.reject_value("name", "another token has the same name");
     }

@@ -16,18 +16,6 @@ namespace {
 // Above a burst of 1,000 alerts on separate connections.
 constexpr size_t kMaxConnectionCount = 2048;
 
-std::vector<Route> list_routes() {
-  std::vector<Route> routes;
-  add_trace_routes(routes);
-  add_diagnostic_routes(routes);
-  add_incident_routes(routes);
-  add_lease_routes(routes);
-  add_audit_routes(routes);
-  add_status_routes(routes);
-  add_console_routes(routes);
-  return routes;
-}
-
 void count_response(int status) {
   get_counter("api_responses_total", "Responses of the HTTP API",
               {{"status", std::to_string(status)}})
@@ -86,7 +74,7 @@ class ThreadedApiServer final : public ApiServer {
  private:
   struct AuthorizedRequest {
     RouteMatch match;
-    TokenConfig token;
+    Principal token;
   };
 
   tl::expected<AuthorizedRequest, HttpResponse> authorize_request(
@@ -97,10 +85,8 @@ class ThreadedApiServer final : public ApiServer {
     const TokenConfig* token = tokens_.find_token(get_header(request.headers, "authorization"));
     if (!token) return tl::unexpected(make_unauthorized_response(request));
     if (!match) return tl::unexpected(std::move(match.error()));
-    if (match->route->access == Access::kOperator && token->role != TokenRole::kOperator) {
-      return tl::unexpected(make_error_response(
-          {ErrorCode::kForbidden, fmt::format("token {} is read-only", token->name)}));
-    }
+    if (const Result<> access = check_access(*match->route, *token); !access)
+      return tl::unexpected(make_error_response(access.error()));
     return AuthorizedRequest{std::move(*match), *token};
   }
 

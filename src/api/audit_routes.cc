@@ -13,7 +13,8 @@ constexpr auto kAuditActions = std::to_array<std::string_view>(
     {"incident_opened", "alert_repeated", "incident_closed", "incident_changed",
      "tolerated_rate_set", "link_override_set", "vector_inferred", "flood_measured",
      "lease_requested", "lease_accepted", "lease_refused", "lease_approved", "lease_revoked",
-     "lease_revoked_all", "lease_ended", "lease_incident_closed"});
+     "lease_revoked_all", "lease_ended", "lease_incident_closed", "note_added", "policy_changed",
+     "access_changed"});
 
 std::string format_cursor(const wire::Event& event) {
   return fmt::format("{}-{}", event.logical_time(), event.writer_id());

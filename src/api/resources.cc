@@ -182,9 +182,17 @@ Json convert_incident_event(const wire::IncidentEvent& event) {
       return {{"action", "flood_measured"},
               {"baseline_pps", event.profile().baseline_pps()},
               {"peak_pps", event.profile().peak_pps()}};
+    case wire::IncidentEvent::kNote:
+      return {{"action", "note_added"}, {"text", event.note().text()}};
     default:
       return {{"action", "incident_changed"}};
   }
+}
+
+Json convert_configuration_change(const wire::ConfigurationEvent::Change& change) {
+  return {{"name", change.name()},
+          {"old_value", change.has_old_value() ? Json(change.old_value()) : Json()},
+          {"new_value", change.has_new_value() ? Json(change.new_value()) : Json()}};
 }
 
 // An order that passed the checks is only a request until the policy or an operator accepts it.
@@ -361,6 +369,9 @@ Json convert_audit_record(const wire::Event& event) {
   } else if (event.has_lease()) {
     json["action"] = "lease_" + get_audited_action(event.lease());
     json["leases"] = convert_all(event.lease().leases(), convert_lease);
+  } else if (event.has_configuration()) {
+    json["action"] = event.configuration().action();
+    json["changes"] = convert_all(event.configuration().changes(), convert_configuration_change);
   }
   json["unix_s"] = get_record_unix_ms(event) / 1e3;
   json["actor"] = event.actor();

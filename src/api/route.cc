@@ -80,6 +80,16 @@ tl::expected<RouteMatch, HttpResponse> match_route(const std::vector<Route>& rou
   return tl::unexpected(std::move(response));
 }
 
+Result<> check_access(const Route& route, const Principal& principal) {
+  if (principal.scope && route.scoped_access == ScopedAccess::kNone) {
+    return make_error(ErrorCode::kForbidden, "token {} is scoped to prefixes, so it may not {} {}",
+                      principal.name, route.method, route.path);
+  }
+  if (route.access == Access::kOperator && principal.role != TokenRole::kOperator)
+    return make_error(ErrorCode::kForbidden, "token {} is read-only", principal.name);
+  return {};
+}
+
 HttpResponse make_json_response(const Json& body, int status) {
   return {status, serialize_json(body)};
 }

@@ -37,7 +37,7 @@ struct ApiCall {
   std::string id;  // The path's {id} segment.
   QueryParameters query;
   std::string body;
-  TokenConfig token;
+  Principal token;
   ApiReply reply;
   std::optional<TimePoint> arrival_time;  // See HttpRequest.
   std::string if_match;                   // See api/versions.h.
@@ -48,6 +48,13 @@ struct ApiCall {
 };
 
 enum class Access { kPublic, kReadOnly, kOperator };
+
+// What a route offers to a token that is scoped to prefixes. Its role must suffice as well.
+enum class ScopedAccess {
+  kNone,       // Status 403.
+  kIncident,   // {id} must name an incident within the scope; the handler restricts its response.
+  kByHandler,  // The handler restricts both the request and the response to the scope.
+};
 
 struct Route {
   std::string_view method;
@@ -60,6 +67,7 @@ struct Route {
   bool needs_history = false;         // Waits while the replica catches up, and reads a quorum.
   bool is_bulk = false;               // Runs after other requests and is the first to be refused.
   bool checks_later_changes = false;  // After a pause, waits until the history is current.
+  ScopedAccess scoped_access = ScopedAccess::kNone;
 };
 
 struct RouteMatch {
@@ -72,13 +80,18 @@ struct RouteMatch {
 tl::expected<RouteMatch, HttpResponse> match_route(const std::vector<Route>& routes,
                                                    const HttpRequest& request);
 
+// Fails with kForbidden if the role or the scope of `principal` excludes `route`.
+Result<> check_access(const Route& route, const Principal& principal);
+
 HttpResponse make_json_response(const Json& body, int status = 200);
 
+std::vector<Route> list_routes();
 void add_audit_routes(std::vector<Route>& routes);
 void add_console_routes(std::vector<Route>& routes);
 void add_diagnostic_routes(std::vector<Route>& routes);
 void add_incident_routes(std::vector<Route>& routes);
 void add_lease_routes(std::vector<Route>& routes);
+void add_session_routes(std::vector<Route>& routes);
 void add_status_routes(std::vector<Route>& routes);
 void add_trace_routes(std::vector<Route>& routes);
 

@@ -166,9 +166,7 @@ Result<> get_status(Manager& manager, const ApiCall& call) {
       {"member_count", manager.get_roster()->get_members().size()},
       {"history", to_string(history)},
       {"has_quorum", manager.get_registers().has_quorum()},
-      {"token",
-       {{"name", call.token.name},
-        {"role", call.token.role == TokenRole::kOperator ? "operator" : "read_only"}}},
+      {"token", {{"name", call.token.name}, {"role", to_string(call.token.role)}}},
       {"errors", list_errors(manager)},
       {"warnings", list_recent_warnings()},
       {"prefixes", Json::array()},
@@ -237,7 +235,12 @@ void add_status_routes(std::vector<Route>& routes) {
   routes.push_back({"GET", "/v1/status", get_status, Access::kReadOnly});
   routes.push_back({"GET", "/v1/probes", list_probes, Access::kReadOnly});
   routes.push_back({"GET", "/v1/members", list_members, Access::kReadOnly});
-  routes.push_back({"GET", "/v1/version", get_change_version, Access::kReadOnly, {"consistency"}});
+  routes.push_back({.method = "GET",
+                    .path = "/v1/version",
+                    .handle = get_change_version,
+                    .access = Access::kReadOnly,
+                    .query_names = {"consistency"},
+                    .scoped_access = ScopedAccess::kByHandler});
   routes.push_back({"GET", "/metrics", get_metrics, Access::kReadOnly});
   routes.push_back({"GET", "/healthz", get_health, Access::kPublic});
 }

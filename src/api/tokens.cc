@@ -21,6 +21,10 @@ std::array<uint8_t, 32> hash_token(std::string_view token) {
 
 }  // namespace
 
+std::string to_string(TokenRole role) {
+  return role == TokenRole::kOperator ? "operator" : "read_only";
+}
+
 Result<std::string> parse_token(std::string_view text) {
   text = trim_file_text(text);
   const auto is_visible = [](char character) { return character > ' ' && character <= '~'; };

@@ -3,18 +3,27 @@
 
 #include <array>
 #include <filesystem>
+#include <memory>
 #include <string>
 #include <vector>
 
+#include "catalog/access_scope.h"
 #include "common/result.h"
 
 namespace bifrost {
 
 enum class TokenRole { kReadOnly, kOperator };
 
-struct TokenConfig {
+std::string to_string(TokenRole role);
+
+// Whom a bearer token stands for, and what it may do.
+struct Principal {
   std::string name;
   TokenRole role = TokenRole::kReadOnly;
+  std::shared_ptr<const AccessScope> scope;  // Null: the whole member.
+};
+
+struct TokenConfig : Principal {
   std::filesystem::path file;
 };
 

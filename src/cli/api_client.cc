@@ -51,7 +51,9 @@ Result<std::string> read_server_name(const HttpTlsFiles& files) {
 
 // File permissions decide which role the user gets.
 Result<std::string> read_most_privileged_token(std::vector<TokenConfig> tokens) {
-  std::ranges::stable_sort(tokens, std::greater(), &TokenConfig::role);
+  std::ranges::stable_sort(tokens, std::greater(), [](const TokenConfig& token) {
+    return std::pair(token.scope == nullptr, token.role);
+  });
   for (const TokenConfig& config : tokens) {
     if (Result<std::string> token = read_token_file(config.file)) return token;
   }

@@ -130,7 +130,16 @@ std::string describe_audited_lease(const Json& lease) {
                      describe_lease_state(lease));
 }
 
+std::string describe_configuration_change(const Json& change) {
+  const auto describe_value = [&](const char* field) -> std::string {
+    return change.at(field).is_null() ? "(none)" : change.at(field);
+  };
+  return fmt::format("{}: {} -> {}", change.value("name", ""), describe_value("old_value"),
+                     describe_value("new_value"));
+}
+
 std::string describe_incident_record(const Json& record) {
+  if (record.contains("text")) return record.at("text");
   std::vector<std::string> parts;
   if (record.contains("vector")) {
     parts.push_back(record.contains("destination") ? describe_traffic(record)
@@ -214,7 +223,9 @@ Document describe_audit_log(const Json& response) {
     };
     const Json leases = record.value("leases", Json::array());
     for (const Json& lease : leases) add_row(lease, describe_audited_lease(lease));
-    if (leases.empty()) add_row(record, describe_incident_record(record));
+    const Json changes = record.value("changes", Json::array());
+    for (const Json& change : changes) add_row(record, describe_configuration_change(change));
+    if (leases.empty() && changes.empty()) add_row(record, describe_incident_record(record));
   }
   if (section.rows.empty()) section.paragraph = "No records.";
   Document document = {section, describe_history(response)};

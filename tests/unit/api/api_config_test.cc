@@ -33,7 +33,7 @@ TEST(ApiConfigTest, RequiresTlsBeyondLoopback) {
 class TokenSetTest : public testing::Test {
  protected:
   TokenConfig write_token(const std::string& name, std::string_view content) {
-    TokenConfig config{name, TokenRole::kOperator, directory_.get_path() / name};
+    TokenConfig config{{name, TokenRole::kOperator}, directory_.get_path() / name};
     EXPECT_TRUE(write_file_atomically(config.file, content));
     return config;
   }
