@@ -1,3 +1,3 @@
-bifrost_add_module(dataplane bifrost_lease bifrost_rpc nlohmann_json::nlohmann_json PkgConfig::bpf
+bifrost_add_module(dataplane bifrost_lease bifrost_rpc bifrost_xdp nlohmann_json::nlohmann_json
                    PkgConfig::mnl PkgConfig::nftables PkgConfig::nftnl PkgConfig::sodium)
 bifrost_embed_bpf_object(bifrost_dataplane bpf/limiter.c)

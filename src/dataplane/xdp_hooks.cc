@@ -18,11 +18,11 @@
 
 #include "dataplane/netlink_dump.h"
 #include "dataplane/xdp_rule_store.h"
+#include "xdp/xdp_dispatcher.h"
 
 namespace bifrost {
 namespace {
 
-constexpr std::string_view kProgramPinPrefix = "program_";
 constexpr std::string_view kIngressQdiscError =
     "outbound rules need a clsact qdisc instead of the ingress qdisc";
 // Precedes the default priorities, which start at 49152.
@@ -50,11 +50,6 @@ struct TcFilter {
   BpfOptions<bpf_tc_hook> hook;
   BpfOptions<bpf_tc_opts> options;
 };
-
-uint32_t query_xdp_program(int interface_index) {
-  uint32_t program_id = 0;
-  return bpf_xdp_query_id(interface_index, XDP_FLAGS_DRV_MODE, &program_id) == 0 ? program_id : 0;
-}
 
 // The first filter that matches a packet ends its classification.
 Result<> check_no_earlier_filter(int interface_index, BpfHook hook) {
@@ -96,7 +91,9 @@ std::vector<std::filesystem::path> list_own_pins(const std::filesystem::path& di
   return paths;
 }
 
-Result<> detach_programs(const std::vector<uint32_t>& program_ids,
+// `detach_xdp_program` gets each interface whose XDP program is one of them, or is a dispatcher.
+Result<> detach_programs(const std::filesystem::path& pin_directory,
+                         const std::vector<uint32_t>& program_ids,
                          const std::function<void(int interface_index)>& detach_xdp_program) {
   const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> interfaces(
       if_nameindex(), if_freenameindex);
@@ -105,7 +102,9 @@ Result<> detach_programs(const std::vector<uint32_t>& program_ids,
   for (const auto* interface = interfaces.get(); interface->if_index != 0; ++interface) {
     const int index = static_cast<int>(interface->if_index);
     // After a failure, the program's rules still expire.
-    if (std::ranges::count(program_ids, query_xdp_program(index)) > 0) {
+    const uint32_t attached_id = query_xdp_program(index);
+    if (std::ranges::count(program_ids, attached_id) > 0 ||
+        access(get_stages_path(pin_directory, index, attached_id).c_str(), F_OK) == 0) {
       detach_xdp_program(index);
     }
     for (const BpfHook hook : {BpfHook::kTcIngress, BpfHook::kTcEgress}) {
@@ -183,13 +182,9 @@ Result<XdpHooks> XdpHooks::create(const XdpProgram& program, std::filesystem::pa
     const int descriptor = program.get_program_descriptor(hook);
     BIFROST_ASSIGN(const auto info, query_bpf_object<bpf_prog_info>(descriptor));
     hooks.program_ids_[hook] = info.id;
-    BIFROST_TRY(replace_pin(descriptor, hooks.get_pin_path(info.id)));
+    BIFROST_TRY(replace_pin(descriptor, get_program_path(hooks.pin_directory_, info.id)));
   }
   return hooks;
-}
-
-std::filesystem::path XdpHooks::get_pin_path(uint32_t program_id) const {
-  return pin_directory_ / fmt::format("{}{}", kProgramPinPrefix, program_id);
 }
 
 Result<> XdpHooks::attach_program(int interface_index, BpfHook hook) const {
@@ -197,25 +192,15 @@ Result<> XdpHooks::attach_program(int interface_index, BpfHook hook) const {
     BIFROST_TRY(attach_tc_filter(interface_index, hook));
     return check_no_earlier_filter(interface_index, hook);
   }
-  if (query_xdp_program(interface_index) == program_ids_.at(hook)) return {};
-  return replace_xdp_program(interface_index, program_->get_program_descriptor(hook));
-}
-
-// A descriptor of -1 stands for no program.
-Result<> XdpHooks::replace_xdp_program(int interface_index, int descriptor) const {
-  const FileDescriptor previous(
-      bpf_obj_get(get_pin_path(query_xdp_program(interface_index)).c_str()));
-  BpfOptions<bpf_xdp_attach_opts> options;
-  options.old_prog_fd = previous ? previous.get() : -1;
-  if (bpf_xdp_attach(interface_index, descriptor, XDP_FLAGS_DRV_MODE, &options) == 0) return {};
-  if (errno == EEXIST || errno == EBUSY) {
-    return make_error(ErrorCode::kBusy,
-                      "another application's XDP program is attached; set hook = \"tc\"");
+  const uint32_t attached_id = query_xdp_program(interface_index);
+  if (attached_id == program_ids_.at(hook)) return {};
+  const int descriptor = program_->get_program_descriptor(hook);
+  if (const auto dispatcher = XdpDispatcher::find(pin_directory_, interface_index, attached_id)) {
+    if (dispatcher->query_stage(kXdpLimiterStage) == program_ids_.at(hook)) return {};
+    return dispatcher->set_stage(kXdpLimiterStage, descriptor);
   }
-  if (errno == EOPNOTSUPP) {
-    return make_input_error("the driver does not support XDP; set hook = \"tc\"");
-  }
-  return make_system_error("attach", "the XDP program");
+  return replace_xdp_program(interface_index, open_pinned_program(pin_directory_, attached_id),
+                             descriptor, "set hook = \"tc\"");
 }
 
 Result<> XdpHooks::attach_tc_filter(int interface_index, BpfHook hook) const {
@@ -224,7 +209,8 @@ Result<> XdpHooks::attach_tc_filter(int interface_index, BpfHook hook) const {
   for (uint32_t index = 0; index < kFilterSlotCount && !is_replacement; ++index) {
     const uint32_t program_id = TcFilter(interface_index, hook, index).query_program();
     if (program_id == program_ids_.at(hook)) return {};
-    is_replacement = program_id != 0 && access(get_pin_path(program_id).c_str(), F_OK) == 0;
+    is_replacement =
+        program_id != 0 && access(get_program_path(pin_directory_, program_id).c_str(), F_OK) == 0;
     if (is_replacement || (program_id == 0 && !slot)) slot = index;
   }
   if (!slot) {
@@ -249,11 +235,18 @@ Result<> XdpHooks::attach_tc_filter(int interface_index, BpfHook hook) const {
 void XdpHooks::remove_previous_programs() const {
   std::vector<uint32_t> previous_ids = list_pin_numbers(pin_directory_, kProgramPinPrefix);
   for (const auto& [hook, id] : program_ids_) std::erase(previous_ids, id);
-  const auto detach_xdp_program = [this](int index) {
-    std::ignore = replace_xdp_program(index, -1);
+  const auto detach_xdp_program = [&](int index) {
+    const uint32_t attached_id = query_xdp_program(index);
+    const auto dispatcher = XdpDispatcher::find(pin_directory_, index, attached_id);
+    if (!dispatcher) {
+      std::ignore =
+          replace_xdp_program(index, open_pinned_program(pin_directory_, attached_id), -1, "");
+    } else if (std::ranges::count(previous_ids, dispatcher->query_stage(kXdpLimiterStage)) > 0) {
+      dispatcher->clear_stage(kXdpLimiterStage);
+    }
   };
-  if (!detach_programs(previous_ids, detach_xdp_program)) return;
-  for (const uint32_t id : previous_ids) unlink(get_pin_path(id).c_str());
+  if (!detach_programs(pin_directory_, previous_ids, detach_xdp_program)) return;
+  for (const uint32_t id : previous_ids) unlink(get_program_path(pin_directory_, id).c_str());
 }
 
 Result<> move_pins(const std::filesystem::path& source, const std::filesystem::path& target) {
@@ -262,7 +255,9 @@ Result<> move_pins(const std::filesystem::path& source, const std::filesystem::p
     return {};
   BIFROST_ASSIGN(const FileDescriptor source_lock, lock_pin_directory(source));
   BIFROST_ASSIGN(const FileDescriptor target_lock, lock_pin_directory(target));
-  for (const std::filesystem::path& path : list_own_pins(source)) {
+  std::vector<std::filesystem::path> paths = list_own_pins(source);
+  std::ranges::copy(list_stages_paths(source), std::back_inserter(paths));
+  for (const std::filesystem::path& path : paths) {
     const FileDescriptor object(bpf_obj_get(path.c_str()));
     if (!object) return make_system_error("open", path.native());
     BIFROST_TRY(replace_pin(object.get(), target / path.filename()));
@@ -276,12 +271,18 @@ Result<> detach_pinned_programs(const std::filesystem::path& pin_directory) {
   if (!std::filesystem::exists(pin_directory, error) && !error) return {};
   BIFROST_ASSIGN(const FileDescriptor lock, lock_pin_directory(pin_directory));
   Result<> result;
+  // Clearing a stage would take a bpf() call. A probe attaches a new dispatcher.
   const auto detach_xdp_program = [&](int index) {
-    if (bpf_xdp_detach(index, XDP_FLAGS_DRV_MODE, nullptr) == 0) return;
-    result = make_system_error("detach", "the XDP program");
+    const std::filesystem::path stages_path =
+        get_stages_path(pin_directory, index, query_xdp_program(index));
+    if (bpf_xdp_detach(index, XDP_FLAGS_DRV_MODE, nullptr) == 0) {
+      unlink(stages_path.c_str());
+    } else {
+      result = make_system_error("detach", "the XDP program");
+    }
   };
-  BIFROST_TRY(
-      detach_programs(list_pin_numbers(pin_directory, kProgramPinPrefix), detach_xdp_program));
+  BIFROST_TRY(detach_programs(pin_directory, list_pin_numbers(pin_directory, kProgramPinPrefix),
+                              detach_xdp_program));
   BIFROST_TRY(result);
   for (const std::filesystem::path& path : list_own_pins(pin_directory)) unlink(path.c_str());
   return {};

@@ -1,5 +1,6 @@
 // Attaches an XdpProgram to interfaces. The attachments outlive the process. They atomically
-// replace those of the previous process, and never another application's program.
+// replace those of the previous process, and never another application's program. Where a probe
+// captures with XDP, the program becomes a stage of its XdpDispatcher.
 #pragma once
 
 #include <set>
@@ -35,11 +36,7 @@ class XdpHooks {
   void remove_previous_programs() const;
 
  private:
-  // Replaces the XDP program that is attached now, if there is none or it is pinned.
-  Result<> replace_xdp_program(int interface_index, int descriptor) const;
   Result<> attach_tc_filter(int interface_index, BpfHook hook) const;
-  // A pin marks a program as this enforcer's own.
-  std::filesystem::path get_pin_path(uint32_t program_id) const;
 
   const XdpProgram* program_ = nullptr;
   std::filesystem::path pin_directory_;

@@ -2,8 +2,6 @@
 
 #include <bpf/libbpf.h>
 #include <sodium.h>
-#include <spdlog/spdlog.h>
-#include <sys/mman.h>
 
 #include <numeric>
 #include <sstream>
@@ -14,24 +12,6 @@ namespace {
 constexpr std::pair<std::string_view, std::string_view> kEmbeddedObjects[] = {
 #include "limiter.inc"
 };
-
-// libbpf also warns about expected failures, and every real one becomes an Error.
-int log_libbpf_message(libbpf_print_level level, const char* format, va_list arguments) {
-  if (level != LIBBPF_WARN) return 0;
-  std::string message(1 << 16, '\0');
-  const int size = vsnprintf(message.data(), message.size(), format, arguments);
-  spdlog::debug("{}", message.c_str());
-  return size;
-}
-
-template <typename Element>
-Result<std::shared_ptr<Element>> map_array(int descriptor, size_t count) {
-  const size_t size = count * sizeof(Element);
-  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
-  if (address == MAP_FAILED) return make_system_error("map", "a BPF array");
-  return std::shared_ptr<Element>(static_cast<Element*>(address),
-                                  [size](Element* start) { munmap(start, size); });
-}
 
 // Makes `map` use the map that is pinned at `path`, if there is one with the same dimensions.
 void reuse_pinned_map(bpf_map* map, const std::filesystem::path& path) {
@@ -68,11 +48,7 @@ Result<std::unique_ptr<XdpProgram>> XdpProgram::load(const XdpConfig& config,
 }
 
 Result<> XdpProgram::create_maps_and_programs(const XdpConfig& config, size_t verified_set_count) {
-  libbpf_set_print(log_libbpf_message);
-  // The copy is aligned, as libelf requires.
-  const std::string image(kEmbeddedObjects[0].second);
-  object_.reset(bpf_object__open_mem(image.data(), image.size(), nullptr), bpf_object__close);
-  if (!object_) return make_system_error("open", "the embedded BPF object");
+  BIFROST_ASSIGN(object_, open_bpf_object(kEmbeddedObjects[0].second));
   const auto find_map = [&](const char* name) {
     return bpf_object__find_map_by_name(object_.get(), name);
   };

@@ -8,8 +8,8 @@
 #include <span>
 
 #include "dataplane/bpf/layout.h"
-#include "dataplane/bpf_objects.h"
 #include "dataplane/xdp_config.h"
+#include "xdp/bpf_objects.h"
 
 struct bpf_object;
 

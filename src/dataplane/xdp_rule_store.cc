@@ -4,8 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include "dataplane/bpf/layout.h"
-#include "dataplane/bpf_objects.h"
 #include "proto/xdp_rule.pb.h"
+#include "xdp/bpf_objects.h"
 
 namespace bifrost {
 namespace {

@@ -1,12 +1,17 @@
-// Queries BPF objects, and pins them in a BPF file system so that they outlive the process.
+// Opens and queries BPF objects, and pins them in a BPF file system so that they outlive the
+// process.
 #pragma once
 
 #include <bpf/bpf.h>
+#include <sys/mman.h>
 
 #include <cstring>
+#include <memory>
 #include <vector>
 
 #include "common/files.h"
+
+struct bpf_object;
 
 namespace bifrost {
 
@@ -30,10 +35,27 @@ Result<Info> query_bpf_object(int descriptor) {
   return make_system_error("query", "a BPF object");
 }
 
+// `image` is an ELF file. The caller configures and loads the result.
+Result<std::shared_ptr<bpf_object>> open_bpf_object(std::string_view image);
+
+// Maps the first `count` elements of an array with BPF_F_MMAPABLE.
+template <typename Element>
+Result<std::shared_ptr<Element>> map_array(int descriptor, size_t count) {
+  const size_t size = count * sizeof(Element);
+  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+  if (address == MAP_FAILED) return make_system_error("map", "a BPF array");
+  return std::shared_ptr<Element>(static_cast<Element*>(address),
+                                  [size](Element* start) { munmap(start, size); });
+}
+
+// Creates `directory` if it is absent. Fails unless it is in a BPF file system.
+Result<> create_pin_directory(const std::filesystem::path& directory);
+
 // Creates `directory` if it is absent, and locks it for as long as the result lives.
 Result<FileDescriptor> lock_pin_directory(const std::filesystem::path& directory);
 
-// Pins `descriptor` at `path`, and atomically replaces what was there.
+// Pins `descriptor` at `path`, and atomically replaces what was there. The pin is open to the
+// directory's group, through which an enforcer and a probe share an interface.
 Result<> replace_pin(int descriptor, const std::filesystem::path& path);
 
 // Returns N for each entry of `directory` that has the name `prefix` + N.
