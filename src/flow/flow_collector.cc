@@ -90,13 +90,11 @@ void FlowCollector::set_config(const FlowConfig& config) {
 }
 
 void FlowCollector::update_prefixes() {
-  const auto roster = roster_.get();
-  std::vector<Prefix> prefixes;
-  for (const Member& member : roster->get_members()) {
-    prefixes.insert(prefixes.end(), member.prefixes.begin(), member.prefixes.end());
-    if (member.asn == options_.local_asn) monitor_.set_own_prefixes(member.prefixes);
-  }
-  protected_prefixes_ = make_prefix_set(to_address_ranges(prefixes));
+  MonitoredPrefixes prefixes = roster_.get()->list_monitored_prefixes(options_.local_asn);
+  if (prefixes == monitored_prefixes_) return;
+  monitor_.set_own_prefixes(prefixes.own);
+  protected_prefixes_ = make_prefix_set(to_address_ranges(prefixes.alliance));
+  monitored_prefixes_ = std::move(prefixes);
 }
 
 void FlowCollector::run_tick() {

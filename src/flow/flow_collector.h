@@ -54,6 +54,7 @@ class FlowCollector final : public FlowSource {
   const FlowCollectorOptions options_;
   std::vector<LinkId> links_;  // All that were ever configured, by FlowSample::link_index.
   std::map<LinkId, uint32_t> link_indexes_;
+  std::optional<MonitoredPrefixes> monitored_prefixes_;
   std::shared_ptr<const PrefixIndex> protected_prefixes_;
   FlowStore store_{loop_.generate_random()};
   FlowReceiver receiver_;

@@ -1,7 +1,5 @@
 #include "lease/shared_prefixes.h"
 
-#include <algorithm>
-
 #include "common/recent_warnings.h"
 
 namespace bifrost {
@@ -15,55 +13,26 @@ bool needs_shared_prefix_approval(const Policy& policy, Asn local_asn, Asn reque
 
 }  // namespace
 
-bool is_shared_destination(const Roster& roster, Asn requester, const Prefix& destination) {
-  const Member* own = roster.find_member(requester);
-  if (own == nullptr) return false;
-  // Of nested prefixes, the longest sorts last.
-  const auto own_prefix =
-      std::find_if(own->prefixes.rbegin(), own->prefixes.rend(),
-                   [&](const Prefix& each) { return each.contains(destination); });
-  if (own_prefix == own->prefixes.rend()) return false;
-  return std::ranges::any_of(roster.get_members(), [&](const Member& member) {
-    if (member.asn == requester) return false;
-    for (auto prefix = std::ranges::lower_bound(member.prefixes, *own_prefix);
-         prefix != member.prefixes.end() && own_prefix->contains(*prefix); ++prefix) {
-      if (prefix->overlaps(destination)) return true;
-    }
-    return false;
-  });
-}
-
 wire::PolicyMode select_policy_mode(const Policy& policy, const Roster& roster, Asn local_asn,
                                     Asn requester, const Prefix& destination) {
   return needs_shared_prefix_approval(policy, local_asn, requester) &&
-                 is_shared_destination(roster, requester, destination)
+                 roster.is_shared_destination(requester, destination)
              ? wire::POLICY_MODE_MANUAL
              : policy.get_requester_policy(requester).mode;
 }
 
 void update_shared_prefix_warning(const Policy& policy, const Roster& roster, Asn local_asn) {
-  std::vector<std::pair<Prefix, Asn>> listings;
-  for (const Member& member : roster.get_members()) {
-    for (const Prefix& prefix : member.prefixes) listings.emplace_back(prefix, member.asn);
-  }
-  std::ranges::sort(listings);
-  // The prefixes inside a listing follow it directly.
-  for (auto outer = listings.begin(); outer != listings.end(); ++outer) {
-    for (auto inner = outer + 1; inner != listings.end() && outer->first.contains(inner->first);
-         ++inner) {
-      if (inner->second == outer->second) continue;
-      for (const Asn requester : {outer->second, inner->second}) {
-        if (select_policy_mode(policy, roster, local_asn, requester, inner->first) ==
-            policy.get_requester_policy(requester).mode) {
-          continue;
-        }
-        return set_warning(
-            "shared_prefixes",
-            fmt::format(
-                "{} and {} both list {}, so limits on such prefixes wait for your approval; "
-                "to host them at once, set policy.shared_prefix_mode = \"automatic\"",
-                outer->second, inner->second, inner->first));
+  for (const auto& [outer_asn, inner_asn, prefix] : roster.list_overlaps()) {
+    for (const Asn requester : {outer_asn, inner_asn}) {
+      if (select_policy_mode(policy, roster, local_asn, requester, prefix) ==
+          policy.get_requester_policy(requester).mode) {
+        continue;
       }
+      return set_warning(
+          "shared_prefixes",
+          fmt::format("{} and {} both list {}, so limits on such prefixes wait for your approval; "
+                      "to host them at once, set policy.shared_prefix_mode = \"automatic\"",
+                      outer_asn, inner_asn, prefix));
     }
   }
   clear_warning("shared_prefixes");

@@ -7,10 +7,6 @@
 
 namespace bifrost {
 
-// True if another member lists a part of `destination` with at least the length of the requester's
-// own prefix. Routes to a longer prefix lead to its member alone, so it is not shared.
-bool is_shared_destination(const Roster& roster, Asn requester, const Prefix& destination);
-
 // Returns the mode in which the member `local_asn` hosts the requester's limit on `destination`.
 wire::PolicyMode select_policy_mode(const Policy& policy, const Roster& roster, Asn local_asn,
                                     Asn requester, const Prefix& destination);

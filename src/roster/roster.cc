@@ -2,27 +2,39 @@
 
 #include <algorithm>
 
+#include "roster/prefix_lists.h"
+
 namespace bifrost {
 namespace {
 
-template <typename T>
-void sort_and_deduplicate(std::vector<T>& values) {
-  std::ranges::sort(values);
-  values.erase(std::unique(values.begin(), values.end()), values.end());
+const Prefix* select_longer_prefix(const Prefix* left, const Prefix* right) {
+  return left == nullptr || (right != nullptr && right->length > left->length) ? right : left;
+}
+
+const Prefix* find_undelegated_prefix(const Member& member, const Prefix& destination) {
+  return select_longer_prefix(
+      find_longest_match(member.prefixes, destination),
+      member.published ? find_longest_match(member.published->own, destination) : nullptr);
+}
+
+void apply_key_update(const KeyUpdate& update, Member& member) {
+  if (std::ranges::count(member.ca_certificates, update.ca_certificate) == 0) return;
+  for (const PublicKey& key : update.signing_keys) {
+    std::erase(member.signing_keys, key);
+    if (!update.is_revocation) member.signing_keys.push_back(key);
+  }
 }
 
 }  // namespace
 
+const Prefix* Member::find_protected_prefix(const Prefix& destination) const {
+  return select_longer_prefix(
+      find_undelegated_prefix(*this, destination),
+      published ? find_longest_match(published->delegated, destination) : nullptr);
+}
+
 bool Member::may_protect(const Prefix& destination) const {
-  // A prefix that contains `candidate` sorts before it, and contains all prefixes between the two.
-  for (Prefix candidate = destination;;) {
-    const auto next = std::ranges::upper_bound(prefixes, candidate);
-    if (next == prefixes.begin()) return false;
-    const Prefix& previous = *std::prev(next);
-    if (previous.address.is_ipv6 != candidate.address.is_ipv6) return false;
-    if (previous.contains(candidate)) return true;
-    candidate = find_common_prefix(previous, candidate);
-  }
+  return find_protected_prefix(destination) != nullptr;
 }
 
 bool Member::may_protect(const IpAddress& destination) const {
@@ -46,6 +58,8 @@ Roster::Roster(uint64_t version, std::vector<Member> members, std::vector<Asn> p
     member.neighbors = std::move(neighbors[index]);
     sort_and_deduplicate(member.neighbors);
     sort_and_deduplicate(member.prefixes);
+    sort_and_deduplicate(member.grants);
+    sort_and_deduplicate(member.customer_asns);
     sort_and_deduplicate(member.ca_certificates);
     sort_and_deduplicate(member.signing_keys);
     sort_and_deduplicate(member.managers);
@@ -74,33 +88,91 @@ Result<> Roster::check_membership(const NodeId& manager) const {
                     manager.asn);
 }
 
+bool Roster::has_other_protector(Asn asn, const Prefix& destination, int min_length) const {
+  return std::ranges::any_of(members_, [&](const Member& member) {
+    if (member.asn == asn) return false;
+    return has_overlap(member.prefixes, destination, min_length) ||
+           (member.published &&
+            (has_overlap(member.published->own, destination, min_length) ||
+             has_overlap(member.published->delegated, destination, min_length)));
+  });
+}
+
 bool Roster::is_sole_protector(Asn asn, const Prefix& prefix) const {
-  const auto overlaps_prefix = [&](const Prefix& other) { return other.overlaps(prefix); };
-  return may_protect(asn, prefix) && std::ranges::none_of(get_members(), [&](const Member& member) {
-           return member.asn != asn && std::ranges::any_of(member.prefixes, overlaps_prefix);
-         });
+  return may_protect(asn, prefix) && !has_other_protector(asn, prefix, 0);
+}
+
+bool Roster::is_shared_destination(Asn asn, const Prefix& destination) const {
+  if (!may_protect(asn, destination)) return false;
+  const Prefix* own_prefix = find_undelegated_prefix(*find_member(asn), destination);
+  return has_other_protector(asn, destination, own_prefix != nullptr ? own_prefix->length : 0);
+}
+
+std::vector<PrefixOverlap> Roster::list_overlaps() const {
+  if (published_summary_) return published_summary_->overlaps;
+  std::vector<PrefixListing> listings;
+  for (const Member& member : members_) {
+    for (const Prefix& prefix : member.prefixes) listings.emplace_back(prefix, member.asn);
+  }
+  std::ranges::sort(listings);
+  return find_overlaps(listings);
+}
+
+MonitoredPrefixes Roster::list_monitored_prefixes(Asn local_asn) const {
+  MonitoredPrefixes prefixes;
+  for (const Member& member : members_) {
+    std::ranges::copy(member.prefixes, std::back_inserter(prefixes.alliance));
+    if (member.asn == local_asn) prefixes.own = member.prefixes;
+  }
+  if (!published_summary_) return prefixes;
+  for (auto* list : {&prefixes.own, &prefixes.alliance})
+    std::ranges::copy(published_summary_->local_cover, std::back_inserter(*list));
+  std::ranges::copy(published_summary_->alliance_cover, std::back_inserter(prefixes.alliance));
+  sort_and_deduplicate(prefixes.own);
+  sort_and_deduplicate(prefixes.alliance);
+  return prefixes;
+}
+
+Roster Roster::add_published_state(const PublishedState& state) const {
+  Roster roster = *this;
+  roster.published_summary_ = state.summary;
+  for (const auto& [asn, prefixes] : state.prefixes) {
+    if (const auto index = find_index(asn)) roster.members_[*index].published = prefixes;
+  }
+  for (const auto& [asn, update] : state.keys) {
+    if (const auto index = find_index(asn)) apply_key_update(update, roster.members_[*index]);
+  }
+  return roster;
 }
 
 bool Roster::owns_source(Asn asn, const Prefix& source) const {
   const Member* owner = find_member(asn);
-  if (owner == nullptr || !owner->may_protect(source)) return false;
-  // Of nested prefixes, the longest sorts last.
-  const Prefix& own_prefix = *std::find_if(
-      std::make_reverse_iterator(std::ranges::upper_bound(owner->prefixes, source)),
-      owner->prefixes.rend(), [&](const Prefix& prefix) { return prefix.contains(source); });
-  return std::ranges::none_of(get_members(), [&](const Member& member) {
-    if (member.asn == asn) return false;
-    for (auto prefix = std::ranges::upper_bound(member.prefixes, own_prefix);
-         prefix != member.prefixes.end() && own_prefix.contains(*prefix); ++prefix) {
-      if (prefix->overlaps(source)) return true;
-    }
-    return false;
-  });
+  const Prefix* own_prefix = owner != nullptr ? owner->find_protected_prefix(source) : nullptr;
+  return own_prefix != nullptr && !has_other_protector(asn, source, own_prefix->length + 1);
 }
 
 bool Roster::may_protect(Asn asn, const Prefix& destination) const {
   const Member* member = find_member(asn);
   return member != nullptr && member->may_protect(destination);
+}
+
+void RosterHolder::set(std::shared_ptr<const Roster> roster) {
+  base_ = std::move(roster);
+  update_roster(true);
+}
+
+void RosterHolder::set_published_state(PublishedState state) {
+  published_ = std::move(state);
+  update_roster(false);
+}
+
+void RosterHolder::update_roster(bool has_new_base) {
+  roster_ = published_.prefixes.empty() && published_.keys.empty()
+                ? base_
+                : std::make_shared<const Roster>(base_->add_published_state(published_));
+  for (const Handler& handler : handlers_) {
+    if (has_new_base || handler.needs_published_state) handler.on_change();
+  }
 }
 
 }  // namespace bifrost
