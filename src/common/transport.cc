@@ -18,6 +18,7 @@ bool is_authorized(const NodeId& sender, Asn local_asn, wire::Envelope::BodyCase
   switch (type) {
     case Envelope::kDelegation:
     case Envelope::kDelegationReply:
+    case Envelope::kSurveyBatch:
     case Envelope::kPublicationSync:
       return sender.role == Role::kManager;
     case Envelope::kRosterSync:

@@ -55,6 +55,27 @@ bool verify_bytes(const PublicKey& key, std::string_view message, std::string_vi
                                      key.bytes.data()) == 0;
 }
 
+std::optional<SharedKey> derive_shared_key(const PrivateKey& key, const PublicKey& peer_key) {
+  std::array<uint8_t, crypto_scalarmult_SCALARBYTES> scalar;
+  std::array<uint8_t, crypto_scalarmult_BYTES> point;
+  std::array<uint8_t, crypto_scalarmult_BYTES> secret;
+  // This conversion reads only the seed, which is the first half of libsodium's secret key.
+  crypto_sign_ed25519_sk_to_curve25519(scalar.data(), key.seed.data());
+  if (crypto_sign_ed25519_pk_to_curve25519(point.data(), peer_key.bytes.data()) != 0 ||
+      crypto_scalarmult(secret.data(), scalar.data(), point.data()) != 0) {
+    return std::nullopt;
+  }
+  std::string context = "bifrost/1 shared key\n";
+  for (const PublicKey& public_key :
+       {std::min(key.public_key, peer_key), std::max(key.public_key, peer_key)}) {
+    context.append(public_key.bytes.begin(), public_key.bytes.end());
+  }
+  SharedKey shared_key;
+  crypto_generichash(shared_key.data(), shared_key.size(), to_bytes(context), context.size(),
+                     secret.data(), secret.size());
+  return shared_key;
+}
+
 std::string to_string(const PublicKey& key) {
   return fmt::format("{}:{}", kKeyAlgorithm,
                      encode_base64(std::string(key.bytes.begin(), key.bytes.end())));

@@ -5,6 +5,7 @@
 #include <compare>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -30,6 +31,12 @@ PrivateKey derive_private_key(const KeySeed& seed);
 
 std::string sign_bytes(const PrivateKey& key, std::string_view message);
 bool verify_bytes(const PublicKey& key, std::string_view message, std::string_view signature);
+
+using SharedKey = std::array<uint8_t, 16>;
+
+// Returns a secret that only the holders of `key` and of `peer_key` can compute, by X25519. Returns
+// nullopt if `peer_key` is no valid Ed25519 key. Takes about as long as two signature checks.
+std::optional<SharedKey> derive_shared_key(const PrivateKey& key, const PublicKey& peer_key);
 
 // Public keys are written as "ed25519:BASE64".
 std::string to_string(const PublicKey& key);

@@ -19,6 +19,10 @@ std::string_view get_domain_name(SignatureDomain domain) {
       return "register";
     case SignatureDomain::kRoster:
       return "roster";
+    case SignatureDomain::kPublication:
+      return "publication";
+    case SignatureDomain::kSession:
+      return "session";
   }
   return "unknown";
 }

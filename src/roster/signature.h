@@ -10,7 +10,7 @@
 namespace bifrost {
 
 // A signature made in one domain is invalid in the others.
-enum class SignatureDomain { kRequest, kAnswer, kRegister, kRoster };
+enum class SignatureDomain { kRequest, kAnswer, kRegister, kRoster, kPublication, kSession };
 
 // Returns the 32 bytes that are signed: SHA-256 over the domain, `signer_asn` and `payload`.
 std::string hash_payload(SignatureDomain domain, Asn signer_asn, std::string_view payload);
@@ -30,6 +30,10 @@ class Signer {
   // Thread-safe.
   virtual bool verify(SignatureDomain domain, const wire::Signed& message,
                       const Roster& roster) const = 0;
+
+  virtual PublicKey get_public_key() const = 0;
+  // As the function of this name in keys.h, with the local member's key.
+  virtual std::optional<SharedKey> derive_shared_key(const PublicKey& peer_key) const = 0;
 };
 
 class Ed25519Signer final : public Signer {
@@ -39,6 +43,10 @@ class Ed25519Signer final : public Signer {
   wire::Signed sign(SignatureDomain domain, std::string payload) const override;
   bool verify(SignatureDomain domain, const wire::Signed& message,
               const Roster& roster) const override;
+  PublicKey get_public_key() const override { return key_.public_key; }
+  std::optional<SharedKey> derive_shared_key(const PublicKey& peer_key) const override {
+    return bifrost::derive_shared_key(key_, peer_key);
+  }
 
  private:
   Asn asn_;

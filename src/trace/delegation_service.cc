@@ -39,8 +39,10 @@ DelegationService::DelegationService(EventLoop& loop, Transport& transport, Rost
                limits.duplicates_first_rounds},
       responder_(loop, roster, signer, context_.neighbors, transport.get_local_node().asn,
                  limits.admission) {
-  roster.subscribe(
-      [this, &roster] { context_.graph = std::make_shared<RoutingGraph>(roster.get()); });
+  roster.subscribe([this, &roster] {
+    context_.graph = std::make_shared<RoutingGraph>(roster.get());
+    surveys_.handle_roster_change();
+  });
   transport.set_handler(wire::Envelope::kDelegation,
                         [this](const NodeId& sender, wire::Envelope& message) {
                           handle_delegation(sender, *message.mutable_delegation());

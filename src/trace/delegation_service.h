@@ -10,6 +10,7 @@
 #include "trace/match_forwarder.h"
 #include "trace/request_handler.h"
 #include "trace/requester.h"
+#include "trace/survey_service.h"
 
 namespace bifrost {
 
@@ -40,6 +41,8 @@ class DelegationService final : public Requester {
                     CompletionHandler on_done) override;
   bool is_one_way() const override;
 
+  SurveyService& get_surveys() { return surveys_; }
+
  private:
   template <typename Request>
   using RequestTable = std::map<uint64_t, std::unique_ptr<Request>>;
@@ -66,6 +69,7 @@ class DelegationService final : public Requester {
   std::array<RelayUsage, wire::Priority_ARRAYSIZE> relay_usages_;
   MatchForwarder forwarder_{context_};
   LocalResponder responder_;
+  SurveyService surveys_{context_, signer_};
   uint64_t clock_id_ = 0;  // A part of the first request_id.
   RequestAgeTracker request_ages_;
   uint64_t next_request_id_ = 0;

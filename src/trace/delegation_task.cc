@@ -37,7 +37,6 @@ Duration get_max_silence(const VerifiedRequest& request, TimePoint now) {
 // share them instead, because it spends more on relaying. A replica that lacks probes hides
 // nothing: it asks for the samples, and those go to any replica.
 uint64_t get_replica_seed(const VerifiedRequest& request, const Member& member) {
-  constexpr size_t kMinHubNeighborCount = 32;
   return request.request->query().is_survey() && member.neighbors.size() < kMinHubNeighborCount
              ? member.asn.value
              : static_cast<uint8_t>(request.hash.front());

@@ -101,12 +101,18 @@ bool NeighborMonitor::is_available(const Member& member, const std::set<NodeId>&
 }
 
 std::vector<Asn> NeighborMonitor::list_unavailable_neighbors(const Roster& roster) const {
-  std::vector<Asn> asns;
-  if (const Member* member = roster.find_member(transport_.get_local_node().asn)) {
-    std::ranges::copy_if(member->neighbors, std::back_inserter(asns),
-                         [&](Asn asn) { return !is_available(*roster.find_member(asn)); });
+  // Every request and answer needs the list, so a hub would otherwise scan its neighbors for each.
+  constexpr Duration kHubListLifetime = 50ms;
+  const Member* member = roster.find_member(transport_.get_local_node().asn);
+  if (member == nullptr) return {};
+  if (clock_.now() < unavailable_neighbors_expiry_) return unavailable_neighbors_;
+  if (member->neighbors.size() >= kMinHubNeighborCount) {
+    unavailable_neighbors_expiry_ = clock_.now() + kHubListLifetime;
   }
-  return asns;
+  unavailable_neighbors_.clear();
+  std::ranges::copy_if(member->neighbors, std::back_inserter(unavailable_neighbors_),
+                       [&](Asn asn) { return !is_available(*roster.find_member(asn)); });
+  return unavailable_neighbors_;
 }
 
 std::optional<NodeId> NeighborMonitor::choose_replica(const Member& member, uint64_t seed,

@@ -23,6 +23,9 @@ inline constexpr Duration kProgressInterval = 100ms;
 // A healthy manager replies to a ping within this time, unless it reports a queue delay.
 inline constexpr Duration kPingMargin = 30ms;
 
+// A member with this many neighbors relays for much of its alliance.
+inline constexpr size_t kMinHubNeighborCount = 32;
+
 // The interval once `report` has passed between the two managers, in either direction. The waiting
 // manager then tolerates twice as long a silence.
 Duration get_progress_interval(const wire::QueueReport& report);
@@ -60,6 +63,7 @@ class NeighborMonitor {
 
   // True when a manager of `member` outside `excluded` answers heartbeats and is not late.
   bool is_available(const Member& member, const std::set<NodeId>& excluded = {}) const;
+  // At a hub, the result may be up to 50 ms old.
   std::vector<Asn> list_unavailable_neighbors(const Roster& roster) const;
 
   // Returns a manager of `member` that is neither down nor in `excluded`, preferring one that is
@@ -90,6 +94,8 @@ class NeighborMonitor {
   const QueueDelayMonitor& queue_delays_;
   const std::shared_ptr<const RoutingGraph>& graph_;
   std::map<NodeId, Peer> peers_;
+  mutable std::vector<Asn> unavailable_neighbors_;
+  mutable TimePoint unavailable_neighbors_expiry_ = TimePoint::min();
 };
 
 }  // namespace bifrost

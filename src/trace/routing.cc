@@ -68,6 +68,14 @@ HopPath RouteTree::get_path(Asn target) const {
   return path;
 }
 
+std::vector<Hop> RouteTree::list_hops() const {
+  std::vector<Hop> hops;
+  hops.reserve(nodes_.size());
+  for (const auto& [asn, node] : nodes_) hops.push_back({node.parent, asn});
+  std::ranges::sort(hops);
+  return hops;
+}
+
 RoutingGraph::RoutingGraph(std::shared_ptr<const Roster> roster) : roster_(std::move(roster)) {
   for (const Member& member : roster_->get_members()) {
     asns_.push_back(member.asn);
@@ -86,12 +94,17 @@ RouteTree RoutingGraph::find_routes(Asn source, std::span<const Asn> targets,
   const auto source_index = roster_->find_index(source);
   if (!source_index) return RouteTree(source);
 
-  std::vector<bool> is_target(asns_.size());
-  for (const Asn target : targets) {
-    if (const auto index = roster_->find_index(target)) is_target[*index] = true;
+  if (!latest_paths_ || latest_paths_->source_index != *source_index ||
+      latest_paths_->costs != costs) {
+    latest_paths_ = {uint32_t(*source_index), costs, find_parents(*source_index, costs)};
   }
+  return build_tree(*source_index, targets, latest_paths_->parents);
+}
+
+std::vector<uint32_t> RoutingGraph::find_parents(uint32_t source_index,
+                                                 const RouteCosts& costs) const {
   std::vector<uint64_t> path_costs(asns_.size(), UINT64_MAX);
-  path_costs[*source_index] = 0;
+  path_costs[source_index] = 0;
 
   // Dijkstra's algorithm on (cost, insertion order, member index).
   using Entry = std::tuple<uint64_t, uint32_t, uint32_t>;
@@ -102,13 +115,11 @@ RouteTree RoutingGraph::find_routes(Asn source, std::span<const Asn> targets,
     return entry == table.end() ? 0 : entry->second;
   };
   uint32_t insertion_count = 0;
-  queue.emplace(0, 0, *source_index);
-  size_t remaining_count = targets.size();
+  queue.emplace(0, 0, source_index);
   while (!queue.empty()) {
     const auto [cost, order, index] = queue.top();
     queue.pop();
     if (cost > path_costs[index]) continue;
-    if (is_target[index] && --remaining_count == 0) break;
     const uint64_t base_cost = cost + get_cost(costs.relays, asns_[index]) + 1;
     for (const uint32_t next : neighbors_[index]) {
       if (base_cost >= path_costs[next]) continue;
@@ -119,7 +130,7 @@ RouteTree RoutingGraph::find_routes(Asn source, std::span<const Asn> targets,
       queue.emplace(next_cost, ++insertion_count, next);
     }
   }
-  return build_tree(*source_index, targets, std::move(parents));
+  return parents;
 }
 
 RouteTree RoutingGraph::build_tree(uint32_t source_index, std::span<const Asn> targets,

@@ -26,6 +26,8 @@ using HopPath = std::vector<Hop>;
 struct RouteCosts {
   std::map<Asn, uint64_t> relays;
   std::map<Hop, uint64_t> hops;
+
+  bool operator==(const RouteCosts&) const = default;
 };
 
 class RouteTree {
@@ -44,6 +46,8 @@ class RouteTree {
   std::optional<Asn> get_first_hop(Asn target) const;
   std::optional<Asn> get_second_hop(Asn target) const;
   HopPath get_path(Asn target) const;
+  // Returns every hop, in ascending order.
+  std::vector<Hop> list_hops() const;
 
  private:
   struct Node {
@@ -64,15 +68,24 @@ class RoutingGraph {
   bool has_hop(Hop hop) const;
 
   // Returns the cheapest routes to `targets`. Ties break toward the path with the lowest ASNs.
+  // With the previous call's `source` and `costs`, it does not search the graph again.
   RouteTree find_routes(Asn source, std::span<const Asn> targets, const RouteCosts& costs) const;
 
  private:
+  struct ShortestPaths {
+    uint32_t source_index = 0;
+    RouteCosts costs;
+    std::vector<uint32_t> parents;  // By member index.
+  };
+
+  std::vector<uint32_t> find_parents(uint32_t source_index, const RouteCosts& costs) const;
   RouteTree build_tree(uint32_t source_index, std::span<const Asn> targets,
                        std::vector<uint32_t> parents) const;
 
   std::shared_ptr<const Roster> roster_;
   std::vector<Asn> asns_;                         // By member index.
   std::vector<std::vector<uint32_t>> neighbors_;  // By member index.
+  mutable std::optional<ShortestPaths> latest_paths_;
 };
 
 }  // namespace bifrost

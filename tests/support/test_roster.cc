@@ -52,4 +52,18 @@ bool FakeSigner::verify(SignatureDomain domain, const wire::Signed& message,
          message.signature() == compute_checksum(domain, message);
 }
 
+PublicKey FakeSigner::get_public_key() const {
+  if (!public_key_) public_key_ = make_test_key(asn_).public_key;
+  return *public_key_;
+}
+
+std::optional<SharedKey> FakeSigner::derive_shared_key(const PublicKey& peer_key) const {
+  const PublicKey own_key = get_public_key();
+  SharedKey key;
+  for (size_t index = 0; index < key.size(); ++index) {
+    key[index] = own_key.bytes[index] + peer_key.bytes[index];
+  }
+  return key;
+}
+
 }  // namespace bifrost

@@ -27,9 +27,12 @@ class FakeSigner final : public Signer {
   wire::Signed sign(SignatureDomain domain, std::string payload) const override;
   bool verify(SignatureDomain domain, const wire::Signed& message,
               const Roster& roster) const override;
+  PublicKey get_public_key() const override;
+  std::optional<SharedKey> derive_shared_key(const PublicKey& peer_key) const override;
 
  private:
   Asn asn_;
+  mutable std::optional<PublicKey> public_key_;
 };
 
 }  // namespace bifrost

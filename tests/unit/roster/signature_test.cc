@@ -26,5 +26,16 @@ TEST(SignatureTest, CoversDomainSignerAndPayload) {
   }
 }
 
+TEST(SignatureTest, OnlyThePairOfMembersDerivesItsSharedKey) {
+  const auto derive_key = [](uint32_t own_asn, uint32_t peer_asn) {
+    return derive_shared_key(make_test_key({own_asn}), make_test_key({peer_asn}).public_key)
+        .value();
+  };
+  EXPECT_EQ(derive_key(1, 2), derive_key(2, 1));
+  EXPECT_NE(derive_key(1, 2), derive_key(1, 3));
+  EXPECT_NE(derive_key(1, 2), derive_key(3, 2));
+  EXPECT_FALSE(derive_shared_key(make_test_key({1}), PublicKey{}));
+}
+
 }  // namespace
 }  // namespace bifrost
