@@ -20,17 +20,22 @@ constexpr size_t kMaxWaiterCount = 4096;
 
 }  // namespace
 
-void LookupPruner::check_query(std::shared_ptr<const QueryScope> scope, Duration summary_interval,
-                               Callback on_done) {
+// A probe that is down is reported as such, whatever is cached.
+const DestinationIndex* LookupPruner::get_current_index() {
   clear_outdated_index();
   set_coverage_version(probes_.get_coverage_version(link_));
+  return probes_.is_available(link_) ? &index_ : nullptr;
+}
+
+void LookupPruner::check_query(std::shared_ptr<const QueryScope> scope, Duration summary_interval,
+                               Callback on_done) {
+  const DestinationIndex* index = get_current_index();
   const TimePoint now = loop_.now();
   // The reference time comes from other members, and must not hold up a shared request.
   const bool is_in_range =
       scope->traffic_start > now - kBucketLifetime && scope->end < now + kMaxScopeLead;
-  // A probe that is down is reported as such, whatever is cached.
   const Verdict verdict =
-      is_in_range && probes_.is_available(link_) ? index_.check_scope(*scope) : Verdict::kPossible;
+      is_in_range && index != nullptr ? index->check_scope(*scope) : Verdict::kPossible;
   RequestQueue& queue = scope->end <= now - kSettledAge ? settled_queue_ : recent_queue_;
   if (verdict != Verdict::kUncovered || queue.waiters.size() >= kMaxWaiterCount) {
     on_done(verdict != Verdict::kAbsent);

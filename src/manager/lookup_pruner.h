@@ -23,6 +23,8 @@ class LookupPruner {
   // The query causes no summary request within `summary_interval` of the previous one.
   void check_query(std::shared_ptr<const QueryScope> scope, Duration summary_interval,
                    Callback on_done);
+  // Returns the cached summaries, or null while the probe is down.
+  const DestinationIndex* get_current_index();
   TimePoint get_summary_end() const { return index_.get_covered_end(); }
 
  private:

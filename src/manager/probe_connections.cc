@@ -12,6 +12,7 @@ constexpr Duration kSilenceTimeout = 1s;
 constexpr Duration kProbePingMargin = 160ms;  // Allows for a long lookup.
 // A probe that has answered after a timeout is slow, not frozen, for this long.
 constexpr Duration kLateResponseMemory = 60s;
+constexpr uint32_t kFirstRevisionWithSharedLookups = 2;
 
 // A probe of revision 1 ignores a request's link. Its response then matches no call of another
 // link.
@@ -150,11 +151,44 @@ void ProbeConnections::start_call(const ProbedLink& target, uint64_t request_id,
                                   wire::Envelope& message, wire::Envelope::BodyCase response_type,
                                   Duration timeout, ResponseHandler on_done) {
   message.set_link(target.link.value == target.probe_name ? "" : target.link.value);
-  Call& call = calls_.try_emplace(calls_.end(), request_id, target, response_type)->second;
-  call.on_done = std::move(on_done);
-  if (!is_available(target) || !transport_.send(get_node(target.probe_name), message)) {
-    return schedule_failure(request_id, call, 0s, ErrorCode::kUnavailable);
+  const bool is_sent =
+      is_available(target) && transport_.send(get_node(target.probe_name), message);
+  add_call({target, std::move(on_done)}, request_id, response_type, is_sent, timeout);
+}
+
+bool ProbeConnections::accepts_shared_lookups(const ProbedLink& target) const {
+  if (!is_available(target) || probes_.at(target.probe_name).links.size() == 1) return false;
+  const std::optional<PeerStatus> status = get_peer_status(target.probe_name);
+  return status && status->protocol_revision >= kFirstRevisionWithSharedLookups;
+}
+
+void ProbeConnections::start_shared_lookup(std::vector<LinkCall> calls,
+                                           const wire::LookupRequest& request, Duration timeout) {
+  wire::Envelope message;
+  message.set_link(calls.front().target.link.value);
+  wire::LookupRequest& lookup = *message.mutable_lookup_request() = request;
+  lookup.set_request_id(generate_request_id());
+  for (const LinkCall& call : calls | std::views::drop(1)) {
+    wire::LookupRequest::FurtherLink& further = *lookup.add_further_links();
+    further.set_link(call.target.link.value);
+    further.set_request_id(generate_request_id());
   }
+  const bool is_sent = transport_.send(get_node(calls.front().target.probe_name), message);
+  for (size_t index = 0; index < calls.size(); ++index) {
+    add_call(std::move(calls[index]), lookup.request_id() + index, wire::Envelope::kLookupResponse,
+             is_sent, timeout);
+  }
+}
+
+void ProbeConnections::add_call(LinkCall link_call, uint64_t request_id,
+                                wire::Envelope::BodyCase response_type, bool is_sent,
+                                Duration timeout) {
+  Call& call = calls_
+                   .try_emplace(calls_.end(), request_id, std::move(link_call.target),
+                                response_type, std::move(link_call.on_done))
+                   ->second;
+  const ProbedLink& target = call.target;
+  if (!is_sent) return schedule_failure(request_id, call, 0s, ErrorCode::kUnavailable);
   static auto& call_count = get_counter("probe_calls_total", "Requests sent to own probes.");
   call_count.Increment();
   std::optional<TimePoint>& first_request_time = probes_.at(target.probe_name).first_request_time;

@@ -33,6 +33,11 @@ class ProbeConnections {
     std::optional<TimePoint> sealed_through;  // Kept while the probe is down.
   };
 
+  struct LinkCall {
+    ProbedLink target;
+    ResponseHandler on_done;
+  };
+
   ProbeConnections(EventLoop& loop, Transport& transport);
 
   // The calls of a removed link fail.
@@ -46,6 +51,11 @@ class ProbeConnections {
   void start_call(const ProbedLink& target, uint64_t request_id, wire::Envelope& message,
                   wire::Envelope::BodyCase response_type, Duration timeout,
                   ResponseHandler on_done);
+  // True if `target` is available, and its probe has further links and knows further_links.
+  bool accepts_shared_lookups(const ProbedLink& target) const;
+  // Sends one message for `calls`, whose targets are links of one probe that accepts it.
+  void start_shared_lookup(std::vector<LinkCall> calls, const wire::LookupRequest& request,
+                           Duration timeout);
   // Fails with `code`, without sending anything.
   void refuse_call(const ProbedLink& target, ErrorCode code, ResponseHandler on_done);
   uint64_t generate_request_id() { return next_call_id_++; }
@@ -94,6 +104,8 @@ class ProbeConnections {
   template <typename Response>
   void set_response_handler(wire::Envelope::BodyCase type,
                             Response* (wire::Envelope::*get_response)());
+  void add_call(LinkCall link_call, uint64_t request_id, wire::Envelope::BodyCase response_type,
+                bool is_sent, Duration timeout);
   void schedule_failure(uint64_t id, Call& call, Duration delay, ErrorCode code);
   void fail_call(uint64_t id, ErrorCode code);
   void handle_status(const ProbedLink& source, wire::ProbeStatus& status);

@@ -155,14 +155,14 @@ size_t ProbePool::count_connected_replicas() const {
          });
 }
 
-bool ProbePool::admit_lookup(const LinkId& link, const wire::LookupRequest& request) {
+bool ProbePool::admit_lookup(const LinkId& link, const wire::LookupRequest& request,
+                             size_t byte_count) {
   const auto is_reachable = [&](const ProbedLink& probe) {
     return connections_.is_available(probe);
   };
   if (!request.has_watch() || request.samples().ages_ms().empty() ||
       std::ranges::none_of(list_probes(link), is_reachable) ||
-      link_probes_.at(link).lookup_budget.try_spend(request.ByteSizeLong(),
-                                                    Asn{request.requester_asn()},
+      link_probes_.at(link).lookup_budget.try_spend(byte_count, Asn{request.requester_asn()},
                                                     count_connected_replicas(), loop_.now())) {
     return true;
   }
@@ -222,12 +222,45 @@ void ProbePool::call_link(const LinkId& link, Request request, Duration timeout,
 
 void ProbePool::request_lookup(const LinkId& link, wire::LookupRequest request, Duration timeout,
                                Callback<wire::LookupResponse> on_done) {
-  if (!admit_lookup(link, request)) {
+  if (!admit_lookup(link, request, request.ByteSizeLong())) {
     return connections_.refuse_call({.link = link}, ErrorCode::kBusy,
                                     make_response_handler(std::move(on_done)));
   }
   request.set_reports_idle_directions(list_probes(link).size() > 1);
   call_link(link, std::move(request), timeout, std::move(on_done));
+}
+
+bool ProbePool::shares_probe(const LinkId& link) const {
+  const std::span<const ProbedLink> probes = list_probes(link);
+  return probes.size() == 1 && connections_.accepts_shared_lookups(probes.front());
+}
+
+void ProbePool::request_lookups(
+    std::vector<std::pair<LinkId, Callback<wire::LookupResponse>>> links,
+    const wire::LookupRequest& request, Duration timeout) {
+  std::map<std::string, std::vector<ProbeConnections::LinkCall>> calls_by_probe;
+  for (auto& [link, on_done] : links) {
+    if (!shares_probe(link)) {
+      request_lookup(link, request, timeout, std::move(on_done));
+      continue;
+    }
+    const ProbedLink& target = list_probes(link).front();
+    calls_by_probe[target.probe_name].push_back(
+        {target, make_response_handler(std::move(on_done))});
+  }
+  for (auto& [probe_name, calls] : calls_by_probe) {
+    const size_t byte_count = request.ByteSizeLong() / calls.size();
+    std::vector<ProbeConnections::LinkCall> admitted_calls;
+    for (ProbeConnections::LinkCall& call : calls) {
+      if (admit_lookup(call.target.link, request, byte_count)) {
+        admitted_calls.push_back(std::move(call));
+      } else {
+        connections_.refuse_call(call.target, ErrorCode::kBusy, std::move(call.on_done));
+      }
+    }
+    if (admitted_calls.empty()) continue;
+    connections_.start_shared_lookup(std::move(admitted_calls), request, timeout);
+  }
 }
 
 void ProbePool::request_samples(const LinkId& link, wire::SampleRequest request, Duration timeout,

@@ -34,6 +34,11 @@ class ProbePool final : public ProbeClient {
   const std::vector<Link>& get_links() const override { return links_; }
   void request_lookup(const LinkId& link, wire::LookupRequest request, Duration timeout,
                       Callback<wire::LookupResponse> on_done) override;
+  // Like request_lookup() for each of `links`, but a probe gets the samples once for all its links.
+  void request_lookups(std::vector<std::pair<LinkId, Callback<wire::LookupResponse>>> links,
+                       const wire::LookupRequest& request, Duration timeout);
+  // True if the probe of `link` can take one lookup for several links.
+  bool shares_probe(const LinkId& link) const;
   void request_samples(const LinkId& link, wire::SampleRequest request, Duration timeout,
                        Callback<wire::SampleResponse> on_done) override;
   void request_evidence(const LinkId& link, wire::EvidenceRequest request, Duration timeout,
@@ -85,7 +90,7 @@ class ProbePool final : public ProbeClient {
                         Duration timeout, Duration retry_delay,
                         Callback<wire::SampleResponse> on_done);
   size_t count_connected_replicas() const;
-  bool admit_lookup(const LinkId& link, const wire::LookupRequest& request);
+  bool admit_lookup(const LinkId& link, const wire::LookupRequest& request, size_t byte_count);
   void update_links();
   void update_link_kinds();
   void send_setup();

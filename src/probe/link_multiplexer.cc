@@ -45,10 +45,12 @@ class LinkMultiplexer::LinkTransport final : public Transport {
 
 LinkMultiplexer::LinkMultiplexer(Transport& transport) : transport_(transport) {
   using wire::Envelope;
-  for (const auto type : {Envelope::kLookupRequest, Envelope::kSummaryRequest,
-                          Envelope::kSampleRequest, Envelope::kEvidenceRequest}) {
+  for (const auto type :
+       {Envelope::kSummaryRequest, Envelope::kSampleRequest, Envelope::kEvidenceRequest}) {
     transport.set_handler(type, std::bind_front(&LinkMultiplexer::route_request, this));
   }
+  transport.set_handler(Envelope::kLookupRequest,
+                        std::bind_front(&LinkMultiplexer::route_lookups, this));
   transport.set_handler(Envelope::kDetectorHolds,
                         std::bind_front(&LinkMultiplexer::broadcast_message, this));
   transport.set_handler(Envelope::kProbeSetup, [this](const NodeId& manager, Envelope& message) {
@@ -91,6 +93,19 @@ void LinkMultiplexer::route_request(const NodeId& manager, wire::Envelope& messa
               {{"reason", "unknown_link"}})
       .Increment();
   report_unknown_link(manager, id);
+}
+
+// Each link gets a copy, because its handler moves from the message.
+void LinkMultiplexer::route_lookups(const NodeId& manager, wire::Envelope& message) {
+  const auto further_links =
+      std::exchange(*message.mutable_lookup_request()->mutable_further_links(), {});
+  for (const wire::LookupRequest::FurtherLink& further : further_links) {
+    wire::Envelope copy = message;
+    copy.set_link(further.link());
+    copy.mutable_lookup_request()->set_request_id(further.request_id());
+    route_request(manager, copy);
+  }
+  route_request(manager, message);
 }
 
 // The handlers of these types do not move from the message.

@@ -26,6 +26,7 @@ class LinkMultiplexer {
   class LinkTransport;
 
   void route_request(const NodeId& manager, wire::Envelope& message);
+  void route_lookups(const NodeId& manager, wire::Envelope& message);
   void broadcast_message(const NodeId& manager, wire::Envelope& message);
   void report_unknown_link(const NodeId& manager, const LinkId& link);
 

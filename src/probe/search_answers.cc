@@ -1,5 +1,7 @@
 #include "probe/search_answers.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <ranges>
 #include <unordered_map>
@@ -16,6 +18,9 @@ using std::chrono::milliseconds;
 
 // Both directions together stay far below the size of a frame.
 constexpr size_t kMaxDirectionBytes = 2 << 20;
+// With two slots per destination, such a summary fails to exclude one host in 65,536.
+constexpr size_t kMaxMergedSlotCount = 256;
+constexpr Duration kMaxMergedDuration = 2 * kEvidenceWindow;
 
 // Rounds outward.
 template <typename Message>
@@ -72,6 +77,48 @@ void encode_unknown_samples(const SearchResult& search, const DirectionSearchRes
   }
 }
 
+// Returns nullopt if the union would exceed kMaxMergedSlotCount.
+std::optional<std::vector<uint32_t>> merge_slots(std::span<const uint32_t> left,
+                                                 std::span<const uint32_t> right) {
+  if (std::max(left.size(), right.size()) > kMaxMergedSlotCount) return std::nullopt;
+  std::vector<uint32_t> slots;
+  slots.reserve(left.size() + right.size());
+  std::ranges::set_union(left, right, std::back_inserter(slots));
+  return slots.size() <= kMaxMergedSlotCount ? std::optional(std::move(slots)) : std::nullopt;
+}
+
+// Returns false, and changes nothing, if the merged summary would exclude noticeably less.
+bool merge_destinations(const BucketDestinations& added, BucketDestinations& merged) {
+  const TimePoint start = std::min(merged.bucket.start, added.bucket.start);
+  const TimePoint end = std::max(merged.bucket.end, added.bucket.end);
+  if (!merged.network_slots || !added.network_slots ||
+      merged.has_second_slots != added.has_second_slots || end - start > kMaxMergedDuration) {
+    return false;
+  }
+  auto slots = merge_slots(merged.slots, added.slots);
+  auto network_slots = merge_slots(*merged.network_slots, *added.network_slots);
+  if (!slots || !network_slots) return false;
+  merged.slots = std::move(*slots);
+  merged.network_slots = std::move(*network_slots);
+  merged.bucket.start = start;
+  merged.bucket.end = end;
+  // A manager replaces a summary by a later one with its identifier, which must be a superset.
+  const std::array ids = {merged.bucket.id, added.bucket.id};
+  merged.bucket.id = XXH3_64bits(ids.data(), sizeof(ids));
+  return true;
+}
+
+// A link's buckets mostly have the same few protected destinations, so one summary covers many.
+std::vector<BucketDestinations> merge_buckets(std::vector<BucketDestinations> buckets) {
+  std::vector<BucketDestinations> summaries;
+  for (BucketDestinations& bucket : buckets) {
+    if (summaries.empty() || !merge_destinations(bucket, summaries.back())) {
+      summaries.push_back(std::move(bucket));
+    }
+  }
+  return summaries;
+}
+
 }  // namespace
 
 wire::DirectionResult encode_direction_result(const SearchResult& search,
@@ -121,8 +168,8 @@ wire::SummaryResponse encode_summary(const SearchResult& search, const DigestSto
   for (const DirectionSearchResult& result : search.directions) {
     size_t byte_count = 0;
     for (const auto& [bucket, slots, network_slots, has_second_slots] :
-         store.get_destinations(result.direction, search.get_window_start(0s),
-                                search.get_window_end(0s), protected_space_id)) {
+         merge_buckets(store.get_destinations(result.direction, search.get_window_start(0s),
+                                              search.get_window_end(0s), protected_space_id))) {
       wire::BucketSummary& message = *summary.add_buckets();
       message.set_bucket_id(bucket.id);
       set_ages(bucket.start - before, bucket.end + after, search.reference.time, message);
