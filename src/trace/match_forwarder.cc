@@ -15,6 +15,15 @@ constexpr Duration kOutcomeAlignment = 20ms;
 constexpr Duration kArrivalWindow = 2s;
 // Beyond this, requests are answered but not forwarded.
 constexpr size_t kMaxForwardedRequestCount = 16384;
+// A late probe process makes all of a hub's links unknown. The survey is then far cheaper than
+// sending the samples to each neighbor.
+constexpr size_t kMaxForwardedUnknownLinkCount = 4;
+
+bool has_inbound_match(const wire::LinkResult& link) {
+  return std::ranges::any_of(link.results(), [](const wire::DirectionResult& result) {
+    return result.direction() == wire::DIRECTION_IN && !result.matches().empty();
+  });
+}
 
 }  // namespace
 
@@ -69,6 +78,12 @@ void MatchForwarder::handle_link_result(const std::string& request_hash,
   if (has_request || !delivery.has_open_lookups ||
       !leads_to_source(link, delivery.request.request->query().samples().ages_ms_size())) {
     return;
+  }
+  if (!has_inbound_match(link) && ++delivery.unknown_link_count > kMaxForwardedUnknownLinkCount) {
+    // One failure starts the origin's survey.
+    if (delivery.unknown_link_count > kMaxForwardedUnknownLinkCount + 1) return;
+    return add_outcome(entry,
+                       tl::unexpected(MemberFailure{neighbor, wire::FAILURE_REASON_NOT_ASKED}));
   }
   static auto& forwarded =
       get_counter("queries_forwarded_total", "Queries passed to a neighbor whose link matched.");

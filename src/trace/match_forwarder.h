@@ -49,6 +49,7 @@ class MatchForwarder {
     std::shared_ptr<void> memory_charge;
     std::deque<DelegationTask> tasks;
     size_t open_task_count = 0;
+    size_t unknown_link_count = 0;  // That lead to a source without a match.
     bool has_open_lookups = true;
     Timer release_timer;
   };
