@@ -61,8 +61,10 @@ void PeerConnection::send_heartbeat(bool expects_reply) {
   heartbeat.set_protocol_revision(kProtocolRevision);
   sent_scheduling_delay_ = loop_.get_scheduling_delay();
   heartbeat.set_scheduling_delay_ms(to_milliseconds(sent_scheduling_delay_));
+  // A replica that misses heartbeats loses its incidents, so their delivery is checked at once.
+  const bool is_periodic = is_with_other_member_ && unsent_frames_.empty() && !ping_time_;
   append_frame(FrameType::kHeartbeat, heartbeat, unsent_frames_);
-  flush_frames();
+  flush_frames(is_periodic);
 }
 
 void PeerConnection::send_ping() {
@@ -221,8 +223,9 @@ Result<> PeerConnection::process_envelope(std::string_view payload) {
 }
 
 // Sending must not call the owner, so a failure closes the connection from a timer.
-void PeerConnection::flush_frames() {
-  if (const Result<> result = write_frames(); !result) schedule_close(0s, result.error().message);
+void PeerConnection::flush_frames(bool is_periodic) {
+  if (const Result<> result = write_frames(is_periodic); !result)
+    schedule_close(0s, result.error().message);
 }
 
 void PeerConnection::flush_all(EventLoop& loop,
@@ -236,19 +239,19 @@ void PeerConnection::flush_all(EventLoop& loop,
 }
 
 // Changes only this connection and thread-safe counters.
-Result<> PeerConnection::write_frames() {
+Result<> PeerConnection::write_frames(bool is_periodic) {
   if (!stream_ || unsent_frames_.empty()) return {};
   Result<> result = session_.encrypt(std::exchange(unsent_frames_, {}));
-  write_ciphertext();
+  write_ciphertext(is_periodic);
   return result;
 }
 
-void PeerConnection::write_ciphertext() {
+void PeerConnection::write_ciphertext(bool is_periodic) {
   const std::string ciphertext = session_.take_output();
   if (ciphertext.empty()) return;
   get_transport_metrics().writes.Increment();
   get_transport_metrics().sent_bytes.Increment(static_cast<double>(ciphertext.size()));
-  stream_->write(ciphertext);
+  is_periodic ? stream_->write_periodic(ciphertext) : stream_->write(ciphertext);
 }
 
 }  // namespace bifrost

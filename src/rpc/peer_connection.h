@@ -48,10 +48,13 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   // `message` leaves with the next flush. Returns false if it is too large.
   bool queue_message(const wire::Envelope& message);
   size_t get_unflushed_bytes() const { return unsent_frames_.size(); }
-  void flush_frames();
+  // See PeerStream::write_periodic().
+  void flush_frames(bool is_periodic = false);
   // Equivalent to flush_frames() on each of the distinct `connections`, on several threads.
   static void flush_all(EventLoop& loop,
                         std::span<const std::shared_ptr<PeerConnection>> connections);
+  // Call once the peer is known to be another member's manager.
+  void set_with_other_member() { is_with_other_member_ = true; }
   void send_heartbeat(bool expects_reply);
   // Does nothing while an earlier ping is unanswered.
   void send_ping();
@@ -89,8 +92,8 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   Result<> process_certificate_update(std::string_view payload);
   Result<> process_revocation_list(std::string_view payload);
   Result<> process_envelope(std::string_view payload);
-  Result<> write_frames();
-  void write_ciphertext();
+  Result<> write_frames(bool is_periodic = false);
+  void write_ciphertext(bool is_periodic = false);
 
   EventLoop& loop_;
   Owner& owner_;
@@ -103,6 +106,7 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   Duration peer_scheduling_delay_{};
   uint32_t peer_protocol_revision_ = 0;
   Duration sent_scheduling_delay_{};
+  bool is_with_other_member_ = false;
   std::optional<TimePoint> ping_time_;  // Reset by any input.
   std::string received_frames_;
   std::string unsent_frames_;

@@ -12,6 +12,12 @@ constexpr Duration kDatagramHoldTime = 10s;
 // TCP's backoff reaches minutes, and its backlog would grow meanwhile.
 constexpr Duration kMaxTcpLag = 10s;
 constexpr Duration kHelloInterval = 20ms;
+// TCP's initial congestion window, to which it returns after a quiet time, is about 14 kB.
+constexpr size_t kMinLargeWriteBytes = 12'000;
+constexpr Duration kMinSlowStartQuietTime = 1s;
+// Slow start costs little on a shorter path, and a larger backlog is no single query.
+constexpr Duration kMinBypassRoundTrip = 5ms;
+constexpr uint64_t kMaxBypassBytes = 256 << 10;
 // The checks of all streams share their wakeups.
 constexpr Duration kTcpCheckAlignment = 20ms;
 
@@ -87,7 +93,20 @@ void PeerStream::write(std::string_view bytes) {
   if (writes_to_tcp_) tcp_->write(bytes);
   if (port_ == nullptr) return;
   outgoing_.append_bytes(bytes);
-  if (!is_update_scheduled_ || sends_datagrams(loop_.now())) request_update();
+  const TimePoint now = loop_.now();
+  if (bytes.size() >= kMinLargeWriteBytes) {
+    may_be_in_slow_start_ |= std::exchange(large_write_time_, now) < now - kMinSlowStartQuietTime;
+  }
+  if (!is_update_scheduled_ || may_be_in_slow_start_ || sends_datagrams(now)) request_update();
+}
+
+void PeerStream::write_periodic(std::string_view bytes) {
+  const TimePoint now = loop_.now();
+  if (port_ == nullptr || sends_datagrams(now)) return write(bytes);
+  tcp_->write(bytes);
+  outgoing_.append_bytes(bytes);
+  check_tcp(now);
+  if (sends_datagrams(now)) request_update();
 }
 
 size_t PeerStream::get_queued_bytes() const {
@@ -148,6 +167,7 @@ void PeerStream::update_stream() {
   TimePoint next_time = TimePoint::max();
   if (writes_to_tcp_) {
     check_tcp(now);
+    if (std::exchange(may_be_in_slow_start_, false)) bypass_slow_start(now);
     if (checkpoint_.delivered_offset < checkpoint_.end_offset) {
       next_time = get_next_multiple(checkpoint_.time + get_stall_timeout(), kTcpCheckAlignment);
     }
@@ -162,29 +182,55 @@ void PeerStream::update_stream() {
       is_update_scheduled_ ? loop_.schedule(next_time - now, [this] { update_stream(); }) : Timer();
 }
 
+// Sends each undelivered segment in one datagram. A second round would start after a round trip.
+void PeerStream::bypass_slow_start(TimePoint now) {
+  if (!carrier_ || sends_datagrams(now)) return;
+  const TcpStream::SendProgress progress = tcp_->get_send_progress();
+  if (progress.unsent_bytes == 0 || !progress.has_segments_in_flight ||
+      progress.undelivered_bytes > kMaxBypassBytes || progress.round_trip < kMinBypassRoundTrip) {
+    return;
+  }
+  record_progress(progress);
+  static auto& bypasses = get_counter("rpc_slow_start_bypasses_total",
+                                      "Large writes that datagrams carried past TCP's slow start.");
+  bypasses.Increment();
+  datagram_end_time_ = now + *min_tcp_round_trip_;
+}
+
+void PeerStream::record_progress(const TcpStream::SendProgress& progress) {
+  const uint64_t end_offset = outgoing_.get_end_offset();
+  outgoing_.acknowledge_through(end_offset - std::min(end_offset, progress.undelivered_bytes));
+  min_tcp_round_trip_ =
+      std::min(progress.round_trip, min_tcp_round_trip_.value_or(Duration::max()));
+  if (carrier_) carrier_->get_path().set_initial_round_trip(*min_tcp_round_trip_);
+}
+
 // TCP has stalled if bytes that are a timeout old are still in flight, and it has either delivered
-// nothing or retransmitted. Slow start and a full receive window are therefore no stall.
+// nothing or retransmitted. Slow start and a full receive window are therefore no stall. The age
+// counts from when the kernel had the bytes in flight, which on a busy host is later than the
+// write.
 void PeerStream::check_tcp(TimePoint now) {
   const uint64_t end_offset = outgoing_.get_end_offset();
   if (checkpoint_.delivered_offset == checkpoint_.end_offset) {
     checkpoint_.time = now;
     checkpoint_.end_offset = end_offset;
+    checkpoint_.had_segments_in_flight = false;
     return;
   }
   if (now < checkpoint_.time + get_stall_timeout()) return;
   const TcpStream::SendProgress progress = tcp_->get_send_progress();
   const uint64_t delivered_offset = end_offset - std::min(end_offset, progress.undelivered_bytes);
-  const Checkpoint previous = std::exchange(
-      checkpoint_, {now, end_offset, delivered_offset, progress.retransmission_count});
-  min_tcp_round_trip_ =
-      std::min(progress.round_trip, min_tcp_round_trip_.value_or(Duration::max()));
-  outgoing_.acknowledge_through(delivered_offset);
+  const Checkpoint previous =
+      std::exchange(checkpoint_, {now, end_offset, delivered_offset, progress.retransmission_count,
+                                  progress.has_segments_in_flight});
+  record_progress(progress);
   if (!carrier_) return;
-  carrier_->get_path().set_initial_round_trip(*min_tcp_round_trip_);
+  const bool is_overdue =
+      previous.had_segments_in_flight || progress.send_age >= get_stall_timeout();
   const bool has_stalled = progress.has_segments_in_flight &&
                            now >= previous.time + get_stall_timeout() &&
                            delivered_offset < previous.end_offset &&
-                           (delivered_offset == previous.delivered_offset ||
+                           ((delivered_offset == previous.delivered_offset && is_overdue) ||
                             progress.retransmission_count > previous.retransmission_count);
   if (has_stalled) {
     if (!sends_datagrams(now)) {

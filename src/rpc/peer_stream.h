@@ -2,8 +2,10 @@
 // TCP stalls; the receiver takes each byte from whichever arrives first. A stream can also start in
 // datagrams alone, because a TCP handshake rarely completes under heavy loss.
 //
-// A healthy stream sends no datagram. The kernel's acknowledgments show whether TCP delivers, so a
-// frozen or slow peer causes none either. Handlers may destroy the stream. No method calls one.
+// A healthy stream sends datagrams only for a large write after a quiet time, which TCP's slow
+// start would spread over several round trips. The kernel's acknowledgments show whether TCP
+// delivers, so a frozen or slow peer causes none. Handlers may destroy the stream. No method calls
+// one.
 #pragma once
 
 #include "common/callback_guard.h"
@@ -30,6 +32,8 @@ class PeerStream {
   void start(Handlers handlers);
   // May run on another thread while the loop waits for it.
   void write(std::string_view bytes);
+  // For periodic writes. Causes no wakeup, because the next write checks the delivery.
+  void write_periodic(std::string_view bytes);
   size_t get_queued_bytes() const;
 
   // Lets a stream that started on TCP use datagrams. Both ends pass the same `connection_id`.
@@ -49,6 +53,7 @@ class PeerStream {
     uint64_t end_offset = 0;
     uint64_t delivered_offset = 0;
     uint32_t retransmission_count = 0;
+    bool had_segments_in_flight = false;
   };
 
   void handle_tcp_close(const Error& error);
@@ -61,6 +66,8 @@ class PeerStream {
   void request_update();
   void update_stream();
   void check_tcp(TimePoint now);
+  void bypass_slow_start(TimePoint now);
+  void record_progress(const TcpStream::SendProgress& progress);
   void check_tcp_lag(uint64_t delivered_offset, TimePoint now);
   Duration get_stall_timeout() const;
   bool sends_datagrams(TimePoint now) const;
@@ -80,6 +87,8 @@ class PeerStream {
   std::optional<Duration> min_tcp_round_trip_;
   std::optional<Checkpoint> lag_start_;  // Of bytes that only datagrams have delivered.
   TimePoint datagram_end_time_ = TimePoint::min();
+  TimePoint large_write_time_ = TimePoint::min();  // Of the latest one.
+  bool may_be_in_slow_start_ = false;
 
   bool is_update_posted_ = false;
   bool is_update_scheduled_ = false;

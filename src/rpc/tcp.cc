@@ -24,6 +24,8 @@ using Socket = tcp::socket::rebind_executor<asio::io_context::executor_type>::ot
 // Each stream reads once per loop iteration, so a fast sender cannot starve the others.
 constexpr size_t kMaxReadBytes = 64 << 10;
 constexpr int kInitialReceiveWindowBytes = 2 << 20;
+// Fewer bytes fit in any congestion window.
+constexpr int kMinUnsentCheckBytes = 1000;
 constexpr Duration kAcceptRetryDelay = 500ms;
 // Allows one retransmitted SYN. A new attempt then connects sooner than the kernel's backoff would.
 constexpr Duration kConnectTimeout = 2s;
@@ -112,14 +114,18 @@ class StreamState : public std::enable_shared_from_this<StreamState> {
 
   TcpStream::SendProgress get_send_progress() {
     int kernel_bytes = 0;
+    int unsent_bytes = 0;
     tcp_info info{};
     socklen_t size = sizeof(info);
     if (is_connected_) {
       ioctl(socket_.native_handle(), SIOCOUTQ, &kernel_bytes);
+      if (kernel_bytes > kMinUnsentCheckBytes)
+        ioctl(socket_.native_handle(), SIOCOUTQNSD, &unsent_bytes);
       getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
     }
-    return {get_queued_bytes() + kernel_bytes, info.tcpi_unacked > 0, info.tcpi_total_retrans,
-            1us * info.tcpi_rtt};
+    return {get_queued_bytes() + kernel_bytes, info.tcpi_unacked > 0,
+            info.tcpi_total_retrans,           1us * info.tcpi_rtt,
+            get_queued_bytes() + unsent_bytes, 1ms * info.tcpi_last_data_sent};
   }
 
   const Socket& get_socket() const { return socket_; }

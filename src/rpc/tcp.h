@@ -33,6 +33,8 @@ class TcpStream {
     bool has_segments_in_flight = false;
     uint32_t retransmission_count = 0;  // Since the connection began.
     Duration round_trip{};
+    uint64_t unsent_bytes = 0;  // The part of `undelivered_bytes` that has never been in flight.
+    Duration send_age = Duration::max();  // Of the latest segment with data.
   };
 
   virtual ~TcpStream() = default;

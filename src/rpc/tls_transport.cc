@@ -395,6 +395,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     if (close_if_revoked(connection)) return;  // The roster may have changed during the handshake.
     Peer& peer = peers_[node];
     peer.connection = connection.shared_from_this();
+    if (node.asn != get_local_node().asn) connection.set_with_other_member();
     peer.one_way_connection = nullptr;
     if (peer.dialer) peer.dialer->cancel_attempts();
     peer.heartbeat = heartbeats_.add_peer(node);
