@@ -25,14 +25,20 @@ Result<LabRun> play_lab(const LabRunOptions& options, const std::string& name,
       options.output_directory.empty() ? temporary_directory.get_path() : options.output_directory;
   const std::filesystem::path scenario_file = directory / (name + ".json");
   BIFROST_TRY(write_file_atomically(scenario_file, lab::format_scenario(document)));
+  const lab::LabPaths paths{directory / name};
+  const auto on_event = [&](const lab::Json& event) {
+    if (!options.on_start || event["event"] != "start") return;
+    options.on_start(lab::Json::parse(read_file(paths.get_cluster_file()).value()));
+  };
   LabRun run;
   BIFROST_ASSIGN(run.scenario, lab::load_scenario(scenario_file));
   BIFROST_ASSIGN(run.report, lab::run_lab({.scenario_file = scenario_file,
                                            .directory = directory / name,
-                                           .program_file = options.program_file}));
-  BIFROST_ASSIGN(run.events,
-                 lab::read_histories({lab::LabPaths{directory / name}.get_history_file()}));
+                                           .program_file = options.program_file,
+                                           .on_event = on_event}));
+  BIFROST_ASSIGN(run.events, lab::read_histories({paths.get_history_file()}));
   for (const lab::Violation& violation : run.report.violations) {
+    if (!options.prints_violations) break;
     fmt::print(stderr, "{}: {}: {}\n", name, violation.promise, violation.message);
   }
   return run;

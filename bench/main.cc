@@ -11,6 +11,7 @@
 #include "bench/incident.h"
 #include "bench/ingest.h"
 #include "bench/lookup.h"
+#include "bench/overload.h"
 #include "bench/probe.h"
 #include "bench/pruning.h"
 #include "bench/rpc.h"
@@ -28,6 +29,7 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   bifrost::bench::add_incident_benchmark(app);
   bifrost::bench::add_cost_benchmark(app);
+  bifrost::bench::add_overload_benchmark(app);
   bifrost::bench::add_clients_benchmark(app);
   bifrost::bench::add_victims_benchmark(app);
   bifrost::bench::add_congestion_benchmark(app);
