@@ -52,6 +52,7 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
     if (!is_reentry)
       candidate.entry.own_traffic[*group_index].add_sample(detail.handshake,
                                                            detail.weight * pps_per_packet, 0);
+    traffic.has_censored_syns |= detail.is_censored;
     if (handshakes.covers(samples.samples[index]))
       traffic.expected_handshake_count += detail.handshake_sampling_ratio;
     group.samples.samples.push_back(samples.samples[index]);

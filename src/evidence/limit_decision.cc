@@ -160,8 +160,11 @@ Judgement judge_traffic(const LinkTraffic& traffic, const TrafficGroup& group) {
     return {wire::VERDICT_FLOOD, wire::VERDICT_REASON_ABOVE_CEILING};
   }
   if (completes_handshakes(traffic)) {
-    if (has_unexplained_syns(traffic, group))
+    // Censored handshakes can show a flood, but not its absence.
+    if (has_unexplained_syns(traffic, group) ||
+        (traffic.has_censored_syns && exceeds_ceiling(traffic, group))) {
       return {wire::VERDICT_UNDECIDED, wire::VERDICT_REASON_TOO_FEW_LABELS};
+    }
     return {wire::VERDICT_LEGITIMATE, wire::VERDICT_REASON_HANDSHAKES_COMPLETE};
   }
   const bool is_above_ceiling = exceeds_ceiling(traffic, group);

@@ -47,6 +47,7 @@ struct LinkTraffic {
   bool has_transit = false;            // The ceiling also covers packets that the counts leave out.
   // The incomplete handshakes are too old or too persistent to be those of delayed ACKs.
   bool has_final_handshakes = false;
+  bool has_censored_syns = false;           // See SampleDetail::is_censored.
   bool has_retransmissions = false;         // See shows_retransmissions().
   bool has_retransmitted_failures = false;  // See shows_retransmitted_failures().
   bool has_stalled_handshakes = false;      // See shows_stalled_handshakes().

@@ -41,6 +41,7 @@ struct SampleDetail {
   double uniform_weight = weight;
   std::optional<uint32_t> ack_number;  // Would complete an incomplete handshake.
   bool lacks_link_outcomes = false;    // A SYN from a probe that gave no handshake in this batch.
+  bool is_censored = false;            // A SYN from an overloaded probe, which omits most failures.
   // Below 1 if the handshakes come from other probes, which sample a smaller part of the SYNs.
   double handshake_sampling_ratio = 1;
   // With a known handshake: the part of `handshake_weight` that the victim was seen to answer.

@@ -49,6 +49,7 @@ void HandshakeMonitor::update_trackers() {
     inputs[direction].lost_fraction =
         std::max(recorders_.get_lost_fraction(direction),
                  recorders_.get_lost_fraction(kDirections[1 - direction]));
+    inputs[direction].loss_totals = recorders_.get_loss_totals(direction);
     HandshakeInput& reverse_input = inputs[1 - direction];
     recorders_.visit_recordings(direction, [&](Recording& recording) {
       HandshakeSegments segments = recording.handshake_recorder.take_segments(
@@ -98,7 +99,7 @@ HandshakeRates HandshakeMonitor::measure_rates(const TrafficFilter& filter, Dire
         if (syn.is_completed) rates.completed_pps += weight * tracker.get_completion_factor();
       });
   rates.known_time = tracker.get_known_time(start, end);
-  const double known_s = to_seconds(rates.known_time);
+  const double known_s = to_seconds(tracker.get_sampled_time(start, end));
   for (double* pps : {&rates.answered_pps, &rates.completed_pps}) {
     *pps = known_s > 0 ? *pps / std::max(known_s, to_seconds(kMinTrackerInterval)) : 0;
   }

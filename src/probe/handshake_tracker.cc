@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kMaxHandshakeInputLag = 1s;
 // A smaller loss of ACKs is also common upstream of the probe.
 constexpr double kMaxIgnoredLoss = 0.02;
+constexpr double kMaxRandomLoss = 1 - 1 / (kMaxLossRatio + 2);
 constexpr uint64_t kMinBusyCompletionCount = 16;
 constexpr size_t kMinBitmapAckCount = 1024;
 // Fits in the L1 cache. Each false hit costs a mispredicted branch.
@@ -84,6 +85,8 @@ void HandshakeTracker::add_input(HandshakeInput input) {
   for (JoinedSyn& handshake : recent_) {
     // A flow whose ACK may not have been recorded has no outcome, completed or not.
     if (get_flow_rank(handshake.syn_key) > max_rank) handshake.answer_time = TimePoint::max();
+    if (!handshake.lost_fraction && handshake.answer_time <= get_known_through())
+      measure_loss(handshake, input.lost_fraction);
     if (handshake.syn.is_completed) continue;
     const auto connection = connections_.find(handshake.syn_key);
     handshake.syn.is_completed =
@@ -122,28 +125,32 @@ void HandshakeTracker::add_gaps(const HandshakeInput& input) {
       continue;
     }
     gaps_.add_gap(gap);
-    ack_losses_.add_gap(
-        {gap.reason, gap.start, gap.end,
-         std::clamp(gap.lost_fraction, input.lost_fraction, 1 - 1 / (kMaxLossRatio + 2))});
   }
-  // If all segments cease while clients are connecting, the mirror is holding their ACKs.
+  // If all segments cease while clients are connecting, the mirror is holding their ACKs. A reader
+  // that lags has not yet seen whether they have.
   if (std::ranges::any_of(input.segments, [](const HandshakeSegments& segments) {
         return !segments.syns.empty() || !segments.acks.empty();
       })) {
     segment_time_ = input.now;
-  } else if (segment_time_ <= input.now - std::max(kMinAckTimeout, max_mirror_delay_) &&
+  } else if (segment_time_ <= input.drained_through - std::max(kMinAckTimeout, max_mirror_delay_) &&
              std::exchange(busy_completion_count_, 0) >= kMinBusyCompletionCount &&
              !awaited_acks_.empty()) {
     add_total_gap({wire::GAP_REASON_STALLED, segment_time_, input.now});
   }
   gaps_.remove_gaps_before(input.now - retention_);
-  ack_losses_.remove_gaps_before(archived_through_ - max_mirror_delay_);
-  recent_gaps_ = ack_losses_.get_gaps(TimePoint::min(), TimePoint::max());
+  total_gaps_.remove_gaps_before(input.now - retention_);
+  const TimePoint start = archived_through_ - max_mirror_delay_;
+  recent_gaps_ = total_gaps_.get_gaps(start, TimePoint::max());
+  for (CoverageGap& gap : gaps_.get_gaps(start, TimePoint::max())) {
+    gap.lost_fraction = std::min(gap.lost_fraction, kMaxRandomLoss);
+    recent_gaps_.push_back(gap);
+  }
+  losses_.add_totals(input.now, input.loss_totals, archived_through_);
 }
 
 void HandshakeTracker::add_total_gap(const CoverageGap& gap) {
   gaps_.add_gap(gap);
-  ack_losses_.add_gap({wire::GAP_REASON_STALLED, gap.start, gap.end});
+  total_gaps_.add_gap({wire::GAP_REASON_STALLED, gap.start, gap.end});
 }
 
 void HandshakeTracker::add_answer(const AnswerRecord& answer) {
@@ -297,6 +304,18 @@ bool HandshakeTracker::join_syn(const RetainedSample& syn, uint32_t max_rank,
   return true;
 }
 
+// A gap's own fraction is the largest of a whole overload. The count of a short time is noisy, so
+// `recent_fraction`, the mean of the last seconds, is its lower bound.
+void HandshakeTracker::measure_loss(JoinedSyn& handshake, double recent_fraction) const {
+  const double fraction = losses_.get_fraction_since(handshake.syn.sample.time);
+  handshake.lost_fraction =
+      fraction > 0 ? std::min(std::max(fraction, recent_fraction), kMaxRandomLoss) : 0;
+  // Otherwise the handshakes from before an overload would outweigh those of its flood.
+  const auto recorded_fraction = float(1 - *handshake.lost_fraction);
+  handshake.syn.probability *= recorded_fraction;
+  handshake.syn.rank *= recorded_fraction;
+}
+
 void HandshakeTracker::archive_handshakes() {
   const TimePoint end = settled_through_ - std::max(kLifetime + max_mirror_delay_, timeout_ + 1s);
   if (end - archived_through_ < kMinArchivedDuration) return;
@@ -366,6 +385,7 @@ bool HandshakeTracker::is_known(const JoinedSyn& handshake) const {
     }
   }
   if (handshake.answer_time > get_known_through() || lost_fraction == 1) return false;
+  if (lost_fraction > 0 && handshake.lost_fraction > 0) lost_fraction = *handshake.lost_fraction;
   // An overloaded probe misses clients' ACKs as one of several links does.
   const double counted_fraction =
       lost_fraction > 0 ? kMaxClientIncompleteRatio * (1 - lost_fraction) / lost_fraction : 1;
@@ -374,11 +394,20 @@ bool HandshakeTracker::is_known(const JoinedSyn& handshake) const {
 }
 
 Duration HandshakeTracker::get_known_time(TimePoint start, TimePoint end) const {
+  return subtract_gaps(start, end, gaps_);
+}
+
+Duration HandshakeTracker::get_sampled_time(TimePoint start, TimePoint end) const {
+  return subtract_gaps(start, end, total_gaps_);
+}
+
+Duration HandshakeTracker::subtract_gaps(TimePoint start, TimePoint end,
+                                         const Coverage& gaps) const {
   if (!start_time_) return {};
   start = std::max({start, *start_time_, settled_through_ - retention_});
   end = std::min(end, get_known_through());
   Duration known{};
-  for (const CoverageGap& gap : gaps_.get_gaps(start - max_mirror_delay_, end + timeout_)) {
+  for (const CoverageGap& gap : gaps.get_gaps(start - max_mirror_delay_, end + timeout_)) {
     known += std::max<Duration>(gap.start - timeout_ - start, 0s);
     start = std::max(start, gap.end + max_mirror_delay_);
   }

@@ -11,6 +11,7 @@
 #include "digest/coverage.h"
 #include "probe/ack_history.h"
 #include "probe/handshake_recorder.h"
+#include "probe/loss_counts.h"
 #include "probe/stall_detector.h"
 
 namespace bifrost {
@@ -27,6 +28,7 @@ struct HandshakeInput {
   std::vector<HandshakeSegments> segments;  // One per recorder, with the reverse one's answers.
   std::vector<CoverageGap> gaps;            // Of both directions, for at least kLifetime.
   double lost_fraction = 0;  // Of an overloaded input, whose loss is independent of the packets.
+  LossCounts loss_totals;    // Of the tracker's direction.
 };
 
 class HandshakeTracker {
@@ -76,6 +78,8 @@ class HandshakeTracker {
   double get_completion_factor() const;
   // Returns the part of [start, end] whose outcomes are known and retained.
   Duration get_known_time(TimePoint start, TimePoint end) const;
+  // The same with the time of an overload, in which some outcomes are known.
+  Duration get_sampled_time(TimePoint start, TimePoint end) const;
 
  private:
   // All answers to one SYN and its retransmissions.
@@ -106,6 +110,7 @@ class HandshakeTracker {
     SegmentKey syn_key;
     TimePoint answer_time;
     double ack_rank;  // In (0, 1). A missing ACK counts if this is below the expected fraction.
+    std::optional<double> lost_fraction;  // Of the packets until its ACK was due, once it was.
   };
   struct RankLimit {
     TimePoint end;
@@ -124,10 +129,12 @@ class HandshakeTracker {
   void join_syns(Batch& batch, uint32_t max_rank);
   void join_unanswered_syns(uint32_t max_rank);
   bool join_syn(const RetainedSample& syn, uint32_t max_rank, TimePoint max_answer_time);
+  void measure_loss(JoinedSyn& handshake, double recent_fraction) const;
   void archive_handshakes();
   void count_completion_paths(TimePoint end);
   double get_expected_ack_fraction() const;
   bool is_known(const JoinedSyn& handshake) const;
+  Duration subtract_gaps(TimePoint start, TimePoint end, const Coverage& gaps) const;
 
   static constexpr Duration kDelayBinWidth = 50ms;
 
@@ -143,9 +150,10 @@ class HandshakeTracker {
   TimePoint settled_through_;  // Both directions are read, or have a gap, up to here.
   TimePoint archived_through_;
   Coverage gaps_;
-  // The same times. A gap with a lost_fraction below 1 lost its packets at random.
-  Coverage ack_losses_;
-  std::vector<CoverageGap> recent_gaps_;  // Of `ack_losses_`.
+  Coverage total_gaps_;  // Those that did not lose their packets at random.
+  // Of the times that are not archived. Only the total ones have a lost_fraction of 1.
+  std::vector<CoverageGap> recent_gaps_;
+  LossHistory losses_;
   std::vector<RankLimit> rank_limits_;
   std::vector<Batch> batches_;
   std::vector<RetainedSample> syn_buffer_;

@@ -56,7 +56,7 @@ void RecorderGroup::synchronize_inputs() {
   const double decay =
       std::exp(-to_seconds(now - std::exchange(loss_update_time_, now)) / to_seconds(kLossWindow));
   for (const Direction direction : kDirections) {
-    RecentLoss& loss = losses_[direction];
+    LossCounts& loss = losses_[direction];
     loss = {decay * loss.packet_count, decay * loss.lost_count};
     TimePoint drained_through = now;
     bool has_input = false;
@@ -64,8 +64,10 @@ void RecorderGroup::synchronize_inputs() {
       const std::optional<InputProgress> progress = recorder->take_progress(direction);
       if (!progress) continue;
       has_input = true;
-      loss.packet_count += progress->new_packet_count;
-      loss.lost_count += progress->new_lost_count;
+      for (LossCounts* counts : {&loss, &loss_totals_[direction]}) {
+        counts->packet_count += progress->new_packet_count;
+        counts->lost_count += progress->new_lost_count;
+      }
       drained_through = std::min(drained_through, progress->drained_through);
       for (const CoverageGap& gap : progress->new_gaps) add_gap(direction, gap);
     }

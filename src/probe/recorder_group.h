@@ -8,6 +8,7 @@
 
 #include "common/callback_guard.h"
 #include "common/identifiers.h"
+#include "probe/loss_counts.h"
 #include "probe/packet_recorder.h"
 
 namespace bifrost {
@@ -46,6 +47,9 @@ class RecorderGroup {
   // The part of the packets of about the last kLossWindow that the rates include as lost. Below 1.
   double get_lost_fraction(Direction direction) const;
 
+  // Since the probe's start.
+  LossCounts get_loss_totals(Direction direction) const { return loss_totals_[direction]; }
+
   // Notes that a manager may cache the coverage up to `end`.
   void mark_summarized(TimePoint end) { summarized_through_ = std::max(summarized_through_, end); }
   // Changes when an input reports a gap in such a time, and with every process.
@@ -58,18 +62,14 @@ class RecorderGroup {
   }
 
  private:
-  struct RecentLoss {
-    double packet_count = 0;
-    double lost_count = 0;
-  };
-
   void add_gap(Direction direction, const CoverageGap& gap);
 
   EventLoop& loop_;
   DigestStore& store_;
   const LinkId link_;
   bool records_peers_ = false;
-  std::array<RecentLoss, 2> losses_;
+  std::array<LossCounts, 2> losses_;
+  std::array<LossCounts, 2> loss_totals_;
   TimePoint loss_update_time_ = loop_.now();
   std::vector<std::unique_ptr<PacketRecorder>> recorders_;
   std::vector<std::function<void()>> drain_handlers_;

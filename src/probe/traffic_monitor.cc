@@ -140,10 +140,10 @@ void TrafficMonitor::add_table_slice(Direction direction, TimePoint now) {
   LinkTraffic& link = links_[direction];
   const Duration start_lag =
       std::exchange(link.input_lag, now - recorders_.get_drained_through(direction));
-  if (start_lag > kMaxNegligibleLag) slice.backlog = start_lag;
   // An overloaded input never catches up, so its backlog alone would understate every rate.
-  if (recorders_.get_lost_fraction(direction) > 0 && link.input_lag > kMaxNegligibleLag)
-    slice.end_lag = link.input_lag;
+  const bool is_overloaded = recorders_.get_lost_fraction(direction) > 0;
+  if (start_lag > kMaxNegligibleLag || is_overloaded) slice.backlog = start_lag;
+  if (is_overloaded) slice.end_lag = link.input_lag;
   slice.is_complete = lost_s <= kMaxNegligibleLoss * duration_s &&
                       std::max(start_lag, link.input_lag) <= kMaxInputLag &&
                       now - slice_start_ <= kMaxLiveSliceDuration;

@@ -137,6 +137,7 @@ void add_samples(const wire::SampleResponse& response, size_t max_count,
   for (SampleDetail& detail : syn_details) {
     detail.weight = syn_weight / static_cast<double>(syn_details.size());
     detail.lacks_link_outcomes = answered_indexes.empty();
+    detail.is_censored = response.rates().lost_fraction() > 0;
   }
 }
 

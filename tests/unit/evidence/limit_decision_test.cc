@@ -229,6 +229,18 @@ TEST(LimitDecisionTest, UnansweredSynsCountAsClientsOnlyUpToACrowdUnlessTheyAreR
   EXPECT_NEAR(decide_rate_pps(true), 2 * 500, 5);
 }
 
+TEST(LimitDecisionTest, CensoredHandshakesDoNotVouchForTrafficAboveTheCeiling) {
+  const auto decide_verdict = [](double offered_pps, bool has_censored_syns) {
+    LinkTraffic traffic{
+        .offered_pps = offered_pps, .ceiling_pps = 120, .has_censored_syns = has_censored_syns};
+    for (int index = 0; index < 80; ++index) traffic.add_sample(Handshake::kComplete, 0.5, 0.5);
+    return decide_limit(traffic, make_handshake_group(), {}, {}).verdict;
+  };
+  EXPECT_EQ(decide_verdict(60'000, true), wire::VERDICT_UNDECIDED);
+  EXPECT_EQ(decide_verdict(50, true), wire::VERDICT_LEGITIMATE);
+  EXPECT_EQ(decide_verdict(60'000, false), wire::VERDICT_LEGITIMATE);
+}
+
 TEST(LimitDecisionTest, FewRetransmittingClientsOnAnIdleLinkAreNoFlood) {
   LinkTraffic traffic{.sample_count = 150,
                       .offered_pps = 23,
