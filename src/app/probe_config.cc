@@ -1,8 +1,13 @@
 #include "app/probe_config.h"
 
 #include <algorithm>
+#include <bit>
+#include <cmath>
+#include <thread>
 
 #include "app/detector_config.h"
+#include "capture/bpf/ring_layout.h"
+#include "capture/capture_interface.h"
 #include "common/text.h"
 
 namespace bifrost {
@@ -12,6 +17,15 @@ namespace {
 constexpr PacketRate kMaxInlineRate{500'000};
 // Many slow links can each have an interface.
 constexpr size_t kSlowLinkRingBytes = 4 << 20;
+// A flood may far exceed the link's usual rate, and each thread has its own samples and flow table.
+constexpr size_t kMinQueueThreadCount = 4;
+constexpr size_t kMaxThreadCount = 64;
+constexpr PacketRate kAfPacketThreadRate{5e6};
+constexpr PacketRate kXdpThreadRate{15e6};
+// A CPU's default XDP ring holds the whole link's short frames for this long, within the bounds.
+constexpr Duration kXdpRingDuration = 60ms;
+constexpr double kMinXdpRingBytes = 1 << 20;
+constexpr double kMaxXdpRingBytes = 32 << 20;
 
 Result<uint16_t> parse_vlan_id(std::string_view text) {
   const std::optional<uint64_t> id = parse_unsigned(text, 4094);
@@ -104,20 +118,37 @@ FrameOptions read_frame_options(const TomlTable& table, size_t default_mtu_bytes
   return options;
 }
 
+XdpInputOptions read_xdp_input(const TomlTable& table, AfPacketOptions live) {
+  XdpInputOptions options{std::move(live)};
+  options.pin_directory = table.get_path("pin_directory", options.pin_directory);
+  options.discards_frames = table.get_bool("discard_frames", false);
+  if (options.discards_frames &&
+      (options.frames.tunnel || options.frames.direction_rule == DirectionRule::kHost)) {
+    table.reject_value(
+        "discard_frames",
+        "the host needs the frames of an input with a tunnel or direction = \"host\"");
+  }
+  return options;
+}
+
 InputConfig read_input(const TomlTable& table) {
   InputConfig input;
-  const bool is_live = table.get_choice("type", {"pcap_stream", "af_packet"}) == "af_packet";
-  if (is_live) {
+  const std::string type = table.get_choice("type", {"pcap_stream", "af_packet", "xdp"});
+  if (type == "af_packet" || type == "xdp") {
     // The kernel marks the packets that it merges, but not those that a tunnel's sender merged.
     AfPacketOptions live{read_frame_options(table, kMaxJumboPacketSize),
                          table.get_string("interface")};
     if (!live.frames.tunnel) live.frames.offloads = OffloadState::kOff;
-    input.source = std::move(live);
+    if (type == "xdp") {
+      input.source = read_xdp_input(table, std::move(live));
+    } else {
+      input.source = std::move(live);
+    }
   } else {
     PcapStreamConfig stream{{read_frame_options(table, FrameOptions().mtu_bytes)},
                             table.get("listen", parse_endpoint)};
     if (stream.frames.direction_rule == DirectionRule::kHost) {
-      table.reject_value("direction", "\"host\" requires type = \"af_packet\"");
+      table.reject_value("direction", "\"host\" requires type = \"af_packet\" or \"xdp\"");
     }
     stream.senders = table.get_list("senders", parse_prefix);
     if (stream.senders.empty() && table.contains("listen") && !is_loopback(stream.listen.host)) {
@@ -132,17 +163,39 @@ InputConfig read_input(const TomlTable& table) {
   return input;
 }
 
+size_t choose_thread_count(size_t queue_count, PacketRate link_rate, PacketRate thread_rate) {
+  const auto rate_thread_count = size_t(std::ceil(link_rate.pps / thread_rate.pps));
+  return std::min({queue_count, std::max(kMinQueueThreadCount, rate_thread_count),
+                   std::clamp<size_t>(std::thread::hardware_concurrency(), 1, kMaxThreadCount)});
+}
+
 // `link` is the only one of an input without a split rule, and otherwise null.
 void read_input_sizing(const TomlTable& table, const ProbeLinkConfig* link, PacketRate probe_rate,
                        InputConfig& input) {
   const bool has_own_rate = link != nullptr && link->sizing;
-  const bool is_fast = (has_own_rate ? link->sizing->link_rate : probe_rate) > kMaxInlineRate;
-  input.thread_count = table.get_integer("thread_count", 0, 64, is_fast ? 1 : 0);
-  if (auto* live = std::get_if<AfPacketOptions>(&input.source)) {
+  const PacketRate rate = has_own_rate ? link->sizing->link_rate : probe_rate;
+  const bool is_fast = rate > kMaxInlineRate;
+  auto* const xdp = std::get_if<XdpInputOptions>(&input.source);
+  auto* const live = xdp != nullptr ? xdp : std::get_if<AfPacketOptions>(&input.source);
+  const size_t queue_count =
+      live != nullptr && is_fast ? count_receive_queues(live->interface_name) : 1;
+  // XDP rings wake no thread, and the event loop sleeps for up to 1 s.
+  const size_t min_count = xdp != nullptr ? 1 : 0;
+  input.thread_count = table.get_integer(
+      "thread_count", min_count, kMaxThreadCount,
+      is_fast ? choose_thread_count(queue_count, rate,
+                                    xdp != nullptr ? kXdpThreadRate : kAfPacketThreadRate)
+              : min_count);
+  if (live == nullptr) return;
+  live->queue_count = queue_count;
+  if (xdp != nullptr) {
     live->ring_bytes =
-        table.get_integer("ring_bytes", 1 << 20, 1 << 30,
-                          has_own_rate && !is_fast ? kSlowLinkRingBytes : live->ring_bytes);
+        std::bit_ceil(size_t(std::clamp(rate.pps * to_seconds(kXdpRingDuration) * int{kXdpLineSize},
+                                        kMinXdpRingBytes, kMaxXdpRingBytes)));
+  } else if (has_own_rate && !is_fast) {
+    live->ring_bytes = kSlowLinkRingBytes;
   }
+  live->ring_bytes = table.get_integer("ring_bytes", 1 << 20, 1 << 30, live->ring_bytes);
 }
 
 void read_links(const TomlTable& root, const std::vector<NamedInput>& inputs, ProbeConfig& config) {

@@ -7,8 +7,8 @@
 
 #include "app/node_config.h"
 #include "app/probe_link_config.h"
-#include "capture/af_packet_input.h"
 #include "capture/pcap_stream_input.h"
+#include "capture/xdp_input.h"
 #include "digest/digest_store.h"
 #include "probe/probe_service.h"
 
@@ -21,7 +21,7 @@ struct PcapStreamConfig : PcapStreamOptions {
 };
 
 struct InputConfig {
-  std::variant<PcapStreamConfig, AfPacketOptions> source;
+  std::variant<PcapStreamConfig, AfPacketOptions, XdpInputOptions> source;
   size_t thread_count = 0;  // 0: the input runs on the event loop's thread.
   LinkId sole_link;         // Without a split rule.
 

@@ -21,6 +21,9 @@ Result<std::vector<std::unique_ptr<CaptureInput>>> create_readers(
   if (const auto* options = std::get_if<AfPacketOptions>(&config.source)) {
     return create_af_packet_inputs(*options, clock, sinks);
   }
+  if (const auto* options = std::get_if<XdpInputOptions>(&config.source)) {
+    return create_xdp_inputs(*options, clock, sinks);
+  }
   auto stream = std::get<PcapStreamConfig>(config.source);
   stream.stream_count_path = data_directory / (to_string(stream.listen) + ".streams");
   BIFROST_ASSIGN(FileDescriptor socket, bind_socket(stream.listen, SOCK_STREAM));
@@ -144,6 +147,9 @@ void ProbeInput::drain() {
 
 void ProbeInput::add_problems(wire::ProbeStatus& status) {
   const auto* options = std::get_if<AfPacketOptions>(&config_.source);
+  // XDP precedes GRO, but a router sends what GRO has merged on another interface.
+  if (config_.get_frame_options().direction_rule == DirectionRule::kHost && options == nullptr)
+    options = &std::get<XdpInputOptions>(config_.source);
   if (options != nullptr && problem_time_ < loop_.now() - kOffloadCheckInterval) {
     problems_ = check_offloads(*options);
     problem_time_ = loop_.now();

@@ -16,6 +16,7 @@ struct AfPacketOptions {
   FrameOptions frames;
   std::string interface_name;
   size_t ring_bytes = 64 << 20;  // For each sink.
+  size_t queue_count = 1;        // See count_receive_queues().
 
   bool operator==(const AfPacketOptions&) const = default;
 };

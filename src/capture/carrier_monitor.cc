@@ -10,19 +10,33 @@
 namespace bifrost {
 namespace {
 
-std::optional<uint32_t> find_carrier_loss_count(const nlmsghdr* message, int interface_index) {
-  if (message->nlmsg_type != RTM_NEWLINK ||
-      static_cast<const ifinfomsg*>(mnl_nlmsg_get_payload(message))->ifi_index != interface_index) {
-    return std::nullopt;
+struct LinkState {
+  std::optional<uint32_t> carrier_loss_count;
+  uint32_t xdp_program_id = 0;
+};
+
+int read_xdp_attribute(const nlattr* attribute, void* state) {
+  if (mnl_attr_get_type(attribute) == IFLA_XDP_DRV_PROG_ID)
+    static_cast<LinkState*>(state)->xdp_program_id = mnl_attr_get_u32(attribute);
+  return MNL_CB_OK;
+}
+
+int read_link_attribute(const nlattr* attribute, void* state) {
+  if (mnl_attr_get_type(attribute) == IFLA_XDP)
+    mnl_attr_parse_nested(attribute, read_xdp_attribute, state);
+  if (mnl_attr_get_type(attribute) == IFLA_CARRIER_DOWN_COUNT)
+    static_cast<LinkState*>(state)->carrier_loss_count = mnl_attr_get_u32(attribute);
+  return MNL_CB_OK;
+}
+
+// The count is absent unless `message` has the whole state of the interface.
+LinkState read_link_state(const nlmsghdr* message, int interface_index) {
+  LinkState state;
+  if (message->nlmsg_type == RTM_NEWLINK &&
+      static_cast<const ifinfomsg*>(mnl_nlmsg_get_payload(message))->ifi_index == interface_index) {
+    mnl_attr_parse(message, sizeof(ifinfomsg), read_link_attribute, &state);
   }
-  std::optional<uint32_t> count;
-  const auto visit_attribute = [](const nlattr* attribute, void* result) {
-    if (mnl_attr_get_type(attribute) != IFLA_CARRIER_DOWN_COUNT) return MNL_CB_OK;
-    *static_cast<std::optional<uint32_t>*>(result) = mnl_attr_get_u32(attribute);
-    return MNL_CB_STOP;
-  };
-  mnl_attr_parse(message, sizeof(ifinfomsg), visit_attribute, &count);
-  return count;
+  return state;
 }
 
 }  // namespace
@@ -66,10 +80,11 @@ bool CarrierMonitor::take_carrier_loss() {
     }
     for (const auto* message = reinterpret_cast<const nlmsghdr*>(buffer.data());
          mnl_nlmsg_ok(message, size); message = mnl_nlmsg_next(message, &size)) {
-      const std::optional<uint32_t> count = find_carrier_loss_count(message, interface_index_);
+      const auto [count, program_id] = read_link_state(message, interface_index_);
       if (!count) continue;
       has_loss |= loss_count_ && loss_count_ != count;
       loss_count_ = count;
+      xdp_program_id_ = program_id;
     }
   }
 }

@@ -1,17 +1,15 @@
 #include "capture/packet_ring.h"
 
-#include <arpa/inet.h>
 #include <linux/filter.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
-#include <net/if.h>
 #include <net/if_arp.h>
-#include <sys/ioctl.h>
 #include <sys/mman.h>
 
 #include <atomic>
 #include <bit>
 #include <cstring>
+#include <ranges>
 
 #include "capture/sockets.h"
 
@@ -20,13 +18,12 @@ namespace {
 
 // The kernel also hands over a block that is nearly empty, so a ring needs many to outlast a pause.
 constexpr size_t kMinBlockSize = 16 << 10;
-constexpr size_t kMaxBlockSize = 256 << 10;
+// An overloaded reader skips whole blocks, and its lag is a few times the interval between reads.
+constexpr size_t kMaxBlockSize = 64 << 10;
 constexpr size_t kTargetBlockCount = 256;
 constexpr unsigned kBlockTimeoutMs = 10;
 // For frames whose headers are known to be short, so that the ring holds more of them.
 constexpr uint32_t kSnapshotLength = 512;
-// IPv6 extension headers can fill a packet. The margin is for link headers and a tunnel.
-constexpr uint32_t kMaxSnapshotLength = kMaxJumboPacketSize + kSnapshotLength;
 
 // Their records stay in the L1 cache until they are parsed.
 constexpr size_t kFramesPerDispatch = 128;
@@ -40,18 +37,6 @@ constexpr ptrdiff_t kVirtioGsoTypeOffset = 1;
 
 constexpr int kHardwareTypeIp6Gre = 823;  // <net/if_arp.h> lacks ARPHRD_IP6GRE.
 constexpr size_t kSllHeaderSize = 16;
-
-Result<ifreq> query_interface(const FileDescriptor& socket, const std::string& interface_name,
-                              unsigned long operation) {
-  ifreq request{};
-  if (interface_name.size() >= IFNAMSIZ) {
-    return make_input_error("interface name {} exceeds {} characters", interface_name,
-                            IFNAMSIZ - 1);
-  }
-  interface_name.copy(request.ifr_name, IFNAMSIZ - 1);
-  if (ioctl(socket.get(), operation, &request) == 0) return request;
-  return make_system_error("query the interface", interface_name);
-}
 
 Result<LinkType> to_link_type(int hardware_type, const std::string& interface_name) {
   switch (hardware_type) {
@@ -117,34 +102,15 @@ FlaggedFrame read_frame(const tpacket3_hdr& header) {
 
 }  // namespace
 
-Result<std::unique_ptr<PacketRing>> PacketRing::open(const std::string& interface_name,
-                                                     size_t ring_bytes, bool is_promiscuous,
-                                                     bool has_tunnel) {
+Result<std::unique_ptr<PacketRing>> PacketRing::open(const CaptureInterface& interface,
+                                                     const Options& options) {
   std::unique_ptr<PacketRing> ring(new PacketRing());
-  ring->interface_name_ = interface_name;
-  // Protocol 0 receives nothing until bind(), so no other interface's frames enter the ring.
-  ring->socket_ = FileDescriptor(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
-  if (!ring->socket_) {
-    return make_system_error("open a packet socket, which needs CAP_NET_RAW, for", interface_name);
-  }
-  BIFROST_ASSIGN(const ifreq index, query_interface(ring->socket_, interface_name, SIOCGIFINDEX));
-  BIFROST_ASSIGN(const ifreq hardware,
-                 query_interface(ring->socket_, interface_name, SIOCGIFHWADDR));
-  BIFROST_ASSIGN(ring->link_type_, to_link_type(hardware.ifr_hwaddr.sa_family, interface_name));
-  ring->interface_index_ = index.ifr_ifindex;
-  BIFROST_TRY(ring->attach_snapshot_filter(has_tunnel));
-  BIFROST_TRY(ring->map_ring(ring_bytes));
-  if (is_promiscuous) {
-    const packet_mreq membership{.mr_ifindex = index.ifr_ifindex, .mr_type = PACKET_MR_PROMISC};
-    BIFROST_TRY(set_socket_option(ring->socket_, SOL_PACKET, PACKET_ADD_MEMBERSHIP,
-                                  "PACKET_ADD_MEMBERSHIP", membership));
-  }
-  const sockaddr_ll address{
-      .sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_ALL), .sll_ifindex = index.ifr_ifindex};
-  if (bind(ring->socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) !=
-      0) {
-    return make_system_error("bind a packet socket to", interface_name);
-  }
+  const std::string& name = ring->interface_name_ = interface.get_name();
+  BIFROST_ASSIGN(ring->link_type_, to_link_type(interface.get_hardware_type(), name));
+  BIFROST_ASSIGN(ring->socket_, open_packet_socket(name));
+  BIFROST_TRY(ring->attach_snapshot_filter(options));
+  BIFROST_TRY(ring->map_ring(options.ring_bytes));
+  BIFROST_TRY(bind_packet_socket(ring->socket_, interface.get_index(), ETH_P_ALL, name));
   return ring;
 }
 
@@ -153,16 +119,20 @@ PacketRing::~PacketRing() {
 }
 
 // Only IPv4, and TCP or UDP directly after an IPv6 header, get the short snapshot.
-Result<> PacketRing::attach_snapshot_filter(bool has_tunnel) {
+Result<> PacketRing::attach_snapshot_filter(const Options& options) {
   constexpr int kNextHeaderOffset = 6;
   auto program = std::to_array<sock_filter>({
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, uint32_t(SKF_AD_OFF + SKF_AD_PKTTYPE)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, PACKET_OUTGOING, 1,
+               uint8_t(options.ignores_received_frames ? 0 : 1)),
+      BPF_STMT(BPF_RET | BPF_K, 0),
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, uint32_t(SKF_AD_OFF + SKF_AD_PROTOCOL)),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ETH_P_IP, 4, 0),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ETH_P_IPV6, 0, 4),
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, uint32_t(SKF_NET_OFF + kNextHeaderOffset)),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, IPPROTO_TCP, 1, 0),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, IPPROTO_UDP, 0, 1),
-      BPF_STMT(BPF_RET | BPF_K, has_tunnel ? kMaxSnapshotLength : kSnapshotLength),
+      BPF_STMT(BPF_RET | BPF_K, options.has_tunnel ? kMaxSnapshotLength : kSnapshotLength),
       BPF_STMT(BPF_RET | BPF_K, kMaxSnapshotLength),
   });
   return set_socket_option(socket_, SOL_SOCKET, SO_ATTACH_FILTER, "SO_ATTACH_FILTER",
@@ -190,11 +160,10 @@ Result<> PacketRing::map_ring(size_t ring_bytes) {
   return {};
 }
 
-Result<uint16_t> PacketRing::join_fanout_group(std::optional<uint16_t> group_id) {
-  // A flow hash would send a flood of identical packets to one thread.
-  const uint32_t mode = PACKET_FANOUT_CPU | PACKET_FANOUT_FLAG_ROLLOVER |
-                        (group_id ? 0 : PACKET_FANOUT_FLAG_UNIQUEID);
-  uint32_t value = mode << 16 | group_id.value_or(0);
+Result<uint16_t> PacketRing::join_fanout_group(FanoutMode mode, std::optional<uint16_t> group_id) {
+  const uint32_t type = (mode == FanoutMode::kByQueue ? PACKET_FANOUT_QM : PACKET_FANOUT_CPU) |
+                        PACKET_FANOUT_FLAG_ROLLOVER | (group_id ? 0 : PACKET_FANOUT_FLAG_UNIQUEID);
+  uint32_t value = type << 16 | group_id.value_or(0);
   BIFROST_TRY(set_socket_option(socket_, SOL_PACKET, PACKET_FANOUT, "PACKET_FANOUT", value));
   socklen_t size = sizeof(value);
   if (getsockopt(socket_.get(), SOL_PACKET, PACKET_FANOUT, &value, &size) != 0) {
@@ -208,10 +177,10 @@ tpacket_block_desc& PacketRing::get_next_block(size_t offset) const {
   return *reinterpret_cast<tpacket_block_desc*>(ring_ + index * block_size_);
 }
 
-bool PacketRing::consume_block(FrameDispatcher& dispatcher) {
+std::optional<uint32_t> PacketRing::consume_block(FrameDispatcher& dispatcher) {
   tpacket_block_desc& block = get_next_block();
   tpacket_hdr_v1& header = block.hdr.bh1;
-  if (!is_ready(block)) return false;
+  if (!is_ready(block)) return std::nullopt;
   const uint8_t* block_end = reinterpret_cast<uint8_t*>(&block) + header.blk_len;
   uint8_t* position = reinterpret_cast<uint8_t*>(&block) + header.offset_to_first_pkt;
   const uint8_t* prefetched_end = position;
@@ -235,33 +204,31 @@ bool PacketRing::consume_block(FrameDispatcher& dispatcher) {
     dispatcher.dispatch_frames(group, link_type_);
     remaining_count -= group.size();
   }
-  consumed_count_ += header.num_pkts;
-  release_block();
-  return true;
-}
-
-void PacketRing::release_block() {
-  tpacket_hdr_v1& header = get_next_block().hdr.bh1;
-  header.num_pkts = 0;  // For is_empty(): the kernel resets it only when it reopens the block.
-  std::atomic_ref(header.block_status).store(TP_STATUS_KERNEL, std::memory_order_release);
-  next_block_index_ = (next_block_index_ + 1) % block_count_;
+  return skip_block();
 }
 
 size_t PacketRing::count_ready_blocks() const {
-  size_t count = 0;
-  while (count < block_count_ && is_ready(get_next_block(count))) ++count;
-  return count;
+  // The ready blocks are consecutive, and reading a status is a cache miss.
+  const auto offsets = std::views::iota(size_t{0}, block_count_);
+  if (!is_ready(get_next_block())) return 0;
+  return std::ranges::partition_point(
+             offsets, [this](size_t offset) { return is_ready(get_next_block(offset)); }) -
+         offsets.begin();
 }
 
-// The records stay valid, which would cost a cache miss each to undo. If the kernel later leaves an
-// incomplete record in one's place, its old frame is read again.
+// Unread records stay valid, which would cost a cache miss each to undo. If the kernel later leaves
+// an incomplete record in one's place, its old frame is read again.
 uint32_t PacketRing::skip_block() {
-  const uint32_t frame_count = get_next_block().hdr.bh1.num_pkts;
-  release_block();
+  tpacket_hdr_v1& header = get_next_block().hdr.bh1;
+  // For consume_open_block(): the kernel resets the count only when it reopens the block.
+  const uint32_t frame_count = std::exchange(header.num_pkts, 0);
+  std::atomic_ref(header.block_status).store(TP_STATUS_KERNEL, std::memory_order_release);
+  next_block_index_ = (next_block_index_ + 1) % block_count_;
   return frame_count;
 }
 
-bool PacketRing::is_empty() const {
+// The kernel does not publish the records of that block.
+bool PacketRing::consume_open_block(FrameDispatcher& /*dispatcher*/) {
   return std::atomic_ref(get_next_block().hdr.bh1.num_pkts).load(std::memory_order_acquire) == 0;
 }
 
@@ -270,15 +237,6 @@ PacketRing::Statistics PacketRing::take_statistics() {
   socklen_t size = sizeof(statistics);
   getsockopt(socket_.get(), SOL_PACKET, PACKET_STATISTICS, &statistics, &size);
   return {statistics.tp_packets, statistics.tp_drops};
-}
-
-Result<> PacketRing::check_interface() const {
-  int error = 0;
-  socklen_t size = sizeof(error);
-  getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
-  BIFROST_ASSIGN(const ifreq flags, query_interface(socket_, interface_name_, SIOCGIFFLAGS));
-  if (error == 0 && (flags.ifr_flags & IFF_RUNNING) != 0) return {};
-  return make_error(ErrorCode::kUnavailable, "the interface is down");
 }
 
 }  // namespace bifrost

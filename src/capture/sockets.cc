@@ -1,5 +1,6 @@
 #include "capture/sockets.h"
 
+#include <linux/if_packet.h>
 #include <netdb.h>
 #include <sys/epoll.h>
 
@@ -27,6 +28,21 @@ Result<FileDescriptor> bind_socket(const Endpoint& endpoint, int type) {
     return make_system_error("listen on", to_string(endpoint));
   }
   return result;
+}
+
+Result<FileDescriptor> open_packet_socket(std::string_view interface_name) {
+  FileDescriptor descriptor(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
+  if (descriptor) return descriptor;
+  return make_system_error("open a packet socket, which needs CAP_NET_RAW, for", interface_name);
+}
+
+Result<> bind_packet_socket(const FileDescriptor& socket, int interface_index, uint16_t protocol,
+                            std::string_view interface_name) {
+  const sockaddr_ll address{
+      .sll_family = AF_PACKET, .sll_protocol = htons(protocol), .sll_ifindex = interface_index};
+  if (bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0)
+    return {};
+  return make_system_error("bind a packet socket to", interface_name);
 }
 
 Endpoint to_endpoint(const sockaddr_storage& address) {

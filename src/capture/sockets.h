@@ -13,6 +13,12 @@ namespace bifrost {
 // `type` is SOCK_STREAM, for which the result listens, or SOCK_DGRAM.
 Result<FileDescriptor> bind_socket(const Endpoint& endpoint, int type);
 
+// The socket receives nothing until it is bound, so no other interface's frames enter it.
+Result<FileDescriptor> open_packet_socket(std::string_view interface_name);
+// `protocol` is an ETH_P_ value.
+Result<> bind_packet_socket(const FileDescriptor& socket, int interface_index, uint16_t protocol,
+                            std::string_view interface_name);
+
 Endpoint to_endpoint(const sockaddr_storage& address);
 Endpoint get_local_endpoint(const FileDescriptor& socket);
 

@@ -192,15 +192,16 @@ Result<> XdpHooks::attach_program(int interface_index, BpfHook hook) const {
     BIFROST_TRY(attach_tc_filter(interface_index, hook));
     return check_no_earlier_filter(interface_index, hook);
   }
-  const uint32_t attached_id = query_xdp_program(interface_index);
-  if (attached_id == program_ids_.at(hook)) return {};
-  const int descriptor = program_->get_program_descriptor(hook);
-  if (const auto dispatcher = XdpDispatcher::find(pin_directory_, interface_index, attached_id)) {
-    if (dispatcher->query_stage(kXdpLimiterStage) == program_ids_.at(hook)) return {};
-    return dispatcher->set_stage(kXdpLimiterStage, descriptor);
-  }
-  return replace_xdp_program(interface_index, open_pinned_program(pin_directory_, attached_id),
-                             descriptor, "set hook = \"tc\"");
+  return update_xdp_hook(interface_index, [&](uint32_t attached_id) -> Result<> {
+    if (attached_id == program_ids_.at(hook)) return {};
+    const int descriptor = program_->get_program_descriptor(hook);
+    if (const auto dispatcher = XdpDispatcher::find(pin_directory_, interface_index, attached_id)) {
+      if (dispatcher->query_stage(kXdpLimiterStage) == program_ids_.at(hook)) return {};
+      return dispatcher->set_stage(kXdpLimiterStage, descriptor);
+    }
+    return replace_xdp_program(interface_index, open_pinned_program(pin_directory_, attached_id),
+                               descriptor, "set hook = \"tc\"");
+  });
 }
 
 Result<> XdpHooks::attach_tc_filter(int interface_index, BpfHook hook) const {

@@ -56,6 +56,13 @@ uint32_t query_xdp_program(int interface_index) {
   return bpf_xdp_query_id(interface_index, XDP_FLAGS_DRV_MODE, &program_id) == 0 ? program_id : 0;
 }
 
+Result<> update_xdp_hook(int interface_index, const std::function<Result<>(uint32_t)>& update) {
+  const uint32_t previous_id = query_xdp_program(interface_index);
+  Result<> result = update(previous_id);
+  const uint32_t current_id = result ? previous_id : query_xdp_program(interface_index);
+  return current_id == previous_id ? result : update(current_id);
+}
+
 Result<> replace_xdp_program(int interface_index, const FileDescriptor& previous, int descriptor,
                              std::string_view remedy) {
   BpfOptions<bpf_xdp_attach_opts> options;

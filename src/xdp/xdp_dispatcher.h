@@ -4,6 +4,7 @@
 // See journal/xdp-input.md.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "xdp/bpf_objects.h"
@@ -26,6 +27,10 @@ std::vector<std::filesystem::path> list_stages_paths(const std::filesystem::path
 
 // Returns the ID of the program that is attached in the driver, or 0.
 uint32_t query_xdp_program(int interface_index);
+
+// Calls `update` with that ID, and again if it fails because the program has changed meanwhile, as
+// when a probe and an enforcer start together.
+Result<> update_xdp_hook(int interface_index, const std::function<Result<>(uint32_t)>& update);
 
 // Atomically replaces `previous`, and fails if another program is attached. An invalid `previous`
 // and a `descriptor` of -1 stand for no program. `remedy` ends the message of such a failure.

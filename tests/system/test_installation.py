@@ -33,7 +33,7 @@ def test_installed_programs_run_the_main_job(prefix, tmp_path):
     assert str(BIN_DIRECTORY.parent) not in (tmp_path / "lab/cluster.json").read_text()
 
 
-@pytest.mark.parametrize("unit", ["manager", "enforcer", "enforcer-xdp", "probe@"])
+@pytest.mark.parametrize("unit", ["manager", "enforcer", "enforcer-xdp", "probe@", "probe-xdp@"])
 def test_units_are_valid_and_confined(prefix, unit):
     unit_file = prefix / f"lib/systemd/system/bifrost-{unit}.service"
     assert "bifrost" not in get_output("systemd-analyze", "verify", "--man=no", unit_file)

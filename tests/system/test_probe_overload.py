@@ -16,11 +16,6 @@ PTRACE_CONT, PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 7, 17, 0x4206, 0x42
 WAIT_FOR_THREADS = 0x40000000
 EAST_PPS, WEST_PPS = 60_000, 20_000
 METRICS_URL = "http://127.0.0.1:7599/metrics"
-KNOWN_ISSUE_SYN_FLOOD_IS_MISSED = pytest.mark.xfail(
-    reason="under capture gaps only completed handshakes have an outcome; fails in most runs",
-    raises=AssertionError,
-    strict=False,
-)
 
 
 def throttle_capture_thread(network, config_name, pause_s):
@@ -72,11 +67,7 @@ def network(create_namespace, tmp_path):
 
 @pytest.mark.parametrize(
     "config_name, vector",
-    [
-        ("b/probe-east", "tcp_syn"),
-        pytest.param("a/probe-victim", "tcp_syn", marks=KNOWN_ISSUE_SYN_FLOOD_IS_MISSED),
-        ("a/probe-victim", "udp"),
-    ],
+    [("b/probe-east", "tcp_syn"), ("a/probe-victim", "tcp_syn"), ("a/probe-victim", "udp")],
 )
 def test_overloaded_probe_reports_its_gap_and_the_entries_are_limited(network, config_name, vector):
     start_overload(network, config_name, vector, pause_s=0.06)

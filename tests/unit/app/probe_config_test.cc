@@ -72,13 +72,13 @@ TEST(ProbeConfigTest, AcceptsExactlyTheValidAndDisjointVlans) {
 
 constexpr std::string_view kTrunk = R"(name = "trunk"
 type = "af_packet"
-interface = "eth0"
+interface = "trunk0"
 direction = "in"
 split = "vlan"
 [[inputs]]
 name = "port"
 type = "af_packet"
-interface = "eth1"
+interface = "port0"
 direction = "host"
 [[links]]
 id = "whole"
@@ -91,11 +91,24 @@ Result<ProbeConfig> parse_probe_links(const std::string& links) {
 
 TEST(ProbeConfigTest, WithoutLinksTheProbeHasOneWithItsName) {
   const ProbeConfig config =
-      parse_probe_input("type = 'af_packet'\ninterface = 'eth0'\ndirection = 'host'").value();
+      parse_probe_input("type = 'af_packet'\ninterface = 'port0'\ndirection = 'host'").value();
   ASSERT_EQ(config.links.size(), 1);
   EXPECT_EQ(config.links[0].id.value, "edge");
   EXPECT_EQ(config.links[0].get_store_options(config.store).link_rate, PacketRate{2e6});
   EXPECT_EQ(config.inputs[0].thread_count, 1);
+}
+
+TEST(ProbeConfigTest, XdpInputHasAThreadAndDiscardsOnlyAMirrorsFrames) {
+  const std::string input = "type = 'xdp'\ninterface = 'port0'\n";
+  const ProbeConfig config = parse_probe_input(input + "direction = 'in'").value();
+  EXPECT_EQ(config.inputs[0].thread_count, 1);
+  EXPECT_EQ(std::get<XdpInputOptions>(config.inputs[0].source).ring_bytes, 8 << 20);
+  EXPECT_FALSE(std::get<XdpInputOptions>(config.inputs[0].source).discards_frames);
+  EXPECT_TRUE(parse_probe_input(input + "direction = 'in'\ndiscard_frames = true"));
+  EXPECT_FALSE(parse_probe_input(input + "direction = 'host'\ndiscard_frames = true"));
+  EXPECT_FALSE(
+      parse_probe_input(input + "direction = 'in'\ntunnel = 'gre'\ndiscard_frames = true"));
+  EXPECT_FALSE(parse_probe_input(input + "direction = 'in'\nthread_count = 0"));
 }
 
 TEST(ProbeConfigTest, SlowLinksNeedNoThreadAndLittleMemory) {

@@ -9,9 +9,9 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 
-#include "capture/sockets.h"
+#include "capture/capture_interface.h"
 #include "tests/support/counter_watcher.h"
-#include "tests/unit/capture/capture_builders.h"
+#include "tests/unit/capture/live_input_fixture.h"
 
 namespace bifrost {
 namespace {
@@ -19,73 +19,15 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr Direction kIn = wire::DIRECTION_IN;
-constexpr Direction kOut = wire::DIRECTION_OUT;
-
-// Runs in a new network namespace that holds only the veth pair "probe" and "peer".
-class AfPacketInputTest : public testing::Test {
+class AfPacketInputTest : public LiveInputTest {
  protected:
-  void SetUp() override {
-    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "a network namespace needs CAP_SYS_ADMIN";
-    create_link();
-  }
-  void TearDown() override { setns(original_namespace_.get(), CLONE_NEWNET); }
-
-  static void run_command(const std::string& command) { ASSERT_EQ(system(command.c_str()), 0); }
-
-  static void create_link() {
-    // With IPv6, the kernel would send packets of its own.
-    run_command("echo 1 > /proc/sys/net/ipv6/conf/default/disable_ipv6");
-    run_command("ip link add name probe up type veth peer name peer && ip link set dev peer up");
-  }
-
-  void open_inputs(const FrameOptions& frames, size_t input_count = 1) {
+  void open_inputs(const FrameOptions& frames, size_t input_count = 1, size_t queue_count = 1) {
     const std::vector<PacketSink*> sinks(input_count, &sink_);
-    inputs_ = create_af_packet_inputs({frames, "probe", 1 << 20}, clock_, sinks).value();
+    inputs_ =
+        create_af_packet_inputs({frames, "probe", queue_count << 20, queue_count}, clock_, sinks)
+            .value();
     wait_for_coverage();
   }
-
-  static void send_packets(const char* interface_name, PacketSpec spec, size_t count = 1,
-                           uint8_t segment_size = 0) {
-    const FileDescriptor sender(socket(AF_PACKET, SOCK_RAW, 0));
-    ASSERT_TRUE(set_socket_option(sender, SOL_PACKET, PACKET_VNET_HDR, "PACKET_VNET_HDR", 1));
-    std::array<uint8_t, 10> virtio_header{};
-    if (segment_size > 0) virtio_header = {1, 1, 54, 0, segment_size, 0, 34, 0, 16, 0};  // TCPv4.
-    const sockaddr_ll address{.sll_family = AF_PACKET,
-                              .sll_ifindex = int(if_nametoindex(interface_name))};
-    for (size_t i = 0; i < count; ++i, ++spec.tcp_sequence) {
-      const std::string bytes = std::string(to_string_view(virtio_header)) + build_frame(spec);
-      ASSERT_EQ(sendto(sender.get(), bytes.data(), bytes.size(), 0,
-                       reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
-                bytes.size());
-    }
-  }
-
-  void drain_inputs() {
-    const TimePoint start = clock_.now();
-    for (const auto& input : inputs_) {
-      do {
-        pollfd descriptor{.fd = input->get_descriptor(), .events = POLLIN};
-        poll(&descriptor, 1, 5);
-        input->drain();
-        ASSERT_LT(clock_.now(), start + 30s);
-      } while (sink_.drained_through < start);
-    }
-  }
-
-  void wait_for_coverage() {
-    const TimePoint deadline = clock_.now() + 30s;
-    do {
-      sink_.gaps = {};
-      drain_inputs();
-      ASSERT_LT(clock_.now(), deadline);
-    } while (!sink_.gaps[kIn].empty());
-  }
-
-  const FileDescriptor original_namespace_{open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)};
-  SystemClock clock_;
-  RecordingSink sink_;
-  std::vector<std::unique_ptr<CaptureInput>> inputs_;
 };
 
 TEST_F(AfPacketInputTest, SeparatesReceivedFromSentPackets) {
@@ -139,6 +81,37 @@ TEST_F(AfPacketInputTest, FanoutDeliversEachPacketOnceAndUsesEveryRing) {
   drain_inputs();
   EXPECT_THAT(sink_.packets[kIn], testing::UnorderedElementsAreArray(expected));
   EXPECT_THAT(sink_.gaps[kIn], IsEmpty());
+}
+
+TEST_F(AfPacketInputTest, EachReceiveQueueHasItsOwnRing) {
+  run_command("ip link delete dev probe");
+  run_command(
+      "ip link add name probe up numrxqueues 4 type veth peer name peer numtxqueues 4 && ip link "
+      "set dev peer up");
+  ASSERT_EQ(count_receive_queues("probe"), 4);
+  EXPECT_EQ(count_receive_queues("absent"), 1);
+  open_inputs({}, 1, 4);
+  run_command("test $(grep -c ' 0003 ' /proc/thread-self/net/packet) = 4");  // ETH_P_ALL.
+  std::vector<DigestInput> expected;
+  for (uint16_t port = 0; port < 64; ++port) {  // The sender hashes flows to its queues.
+    PacketSpec spec = make_syn(port);
+    spec.source_port = port;
+    send_packets("peer", spec);
+    expected.push_back(build_digest_input(spec));
+  }
+  drain_inputs();
+  EXPECT_THAT(sink_.packets[kIn], testing::UnorderedElementsAreArray(expected));
+  EXPECT_THAT(sink_.gaps[kIn], IsEmpty());
+}
+
+TEST_F(AfPacketInputTest, StartsWhileTheInterfaceIsDown) {
+  run_command("ip link set dev probe down");
+  const std::vector<PacketSink*> sinks(2, &sink_);
+  inputs_ = create_af_packet_inputs({{}, "probe", 1 << 20}, clock_, sinks).value();
+  drain_inputs();
+  EXPECT_EQ(sink_.gaps[kIn].at(0).reason, wire::GAP_REASON_INPUT_DISCONNECTED);
+  run_command("ip link set dev probe up");
+  wait_for_coverage();
 }
 
 TEST_F(AfPacketInputTest, ReportsAMergedPacketBelowTheMtuAsAGap) {

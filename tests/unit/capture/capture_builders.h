@@ -94,6 +94,10 @@ inline Result<std::vector<CapturedPacket>> parse_capture_file(ByteSpan bytes,
 struct RecordingSink final : PacketSink {
   void record_packets(Direction direction, const PacketBatch& batch) override {
     std::ranges::copy(batch.get_inputs(), std::back_inserter(packets[direction]));
+    for (size_t index = 0; index < batch.packet_count; ++index) {
+      ttls_and_quotes.emplace_back(
+          batch.ttls[index], is_icmp_error(batch.inputs[index]) ? batch.quoted_flows[index] : 0);
+    }
   }
   void report_gap(Direction direction, const CoverageGap& gap) override {
     gaps[direction].push_back(gap);
@@ -109,6 +113,7 @@ struct RecordingSink final : PacketSink {
   std::array<std::vector<DigestInput>, 2> packets;  // These are indexed by Direction.
   std::array<std::vector<CoverageGap>, 2> gaps;
   std::array<double, 2> lost_counts{};
+  std::vector<std::pair<uint8_t, FlowKey>> ttls_and_quotes;
   std::vector<DigestInput> uncertain_inputs;
   TimePoint drained_through;
 };
