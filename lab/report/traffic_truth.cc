@@ -119,6 +119,7 @@ void TrafficTruth::add_flow(const FlowSpec& flow) {
   if (!flow.is_attack) legitimate_flows_.push_back(&flow);
   FlowSample& sample = samples_[&flow] = draw_flow_sample(flow);
   sample.visible_fraction = compute_visible_fraction(scenario_, flow, sample);
+  flow_streams_.push_back({flow.destination, streams_.size(), flow.paths.size()});
   for (const PathSpec& path : flow.paths) {
     Stream& stream = streams_.emplace_back(Stream{&flow, &path, &sample});
     for (const Hop& hop : path.hops) {
@@ -182,9 +183,13 @@ void TrafficTruth::add_counts(const Json& event,
 
 Selection TrafficTruth::select_packets(const TrafficFilter& filter) const {
   Selection parts;
-  for (const Stream& stream : streams_) {
-    const double fraction = compute_match_fraction(stream, 0, filter);
-    if (fraction > 0) parts.push_back({&stream, 0, fraction});
+  for (const FlowStreams& flow : flow_streams_) {
+    if (flow.stream_count == 0 || !flow.destination.overlaps(filter.destination)) continue;
+    // No router has changed a packet yet, so all paths of a flow have the same fraction.
+    const double fraction = compute_match_fraction(streams_[flow.first_index], 0, filter);
+    for (size_t index = 0; fraction > 0 && index < flow.stream_count; ++index) {
+      parts.push_back({&streams_[flow.first_index + index], 0, fraction});
+    }
   }
   return parts;
 }

@@ -98,6 +98,12 @@ class TrafficTruth {
   Selection select_packets(const TrafficFilter& filter, const LinkSide& side) const;
 
  private:
+  struct FlowStreams {
+    Prefix destination;
+    size_t first_index = 0;
+    size_t stream_count = 0;
+  };
+
   void add_flow(const FlowSpec& flow);
   void add_ack_flow(const FlowSpec& flow, size_t first_stream_index);
   void add_counts(const Json& event, const std::map<std::string, size_t>& first_stream_indexes);
@@ -108,6 +114,7 @@ class TrafficTruth {
   std::vector<const FlowSpec*> legitimate_flows_;
   std::map<const FlowSpec*, FlowSample> samples_;
   std::deque<Stream> streams_;
+  std::vector<FlowStreams> flow_streams_;
   std::map<LinkSide, Selection> side_parts_;
 };
 
