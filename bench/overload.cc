@@ -53,7 +53,7 @@ Result<Json> generate_overload_scenario(const OverloadOptions& options, double a
     floods.back().update({{"start_s", alert_s - kAlertDelaySeconds}, {"stop_s", close_s}});
     // Polls of the API would be most of the managers' load.
     scenario["alerts"][index].update(
-        {{"at_s", alert_s}, {"close_s", close_s}, {"poll_until_s", 0}});
+        {{"at_s", alert_s}, {"close_s", close_s}, {"poll_until_s", alert_s}});
   }
   scenario["flows"] = std::move(floods);
   return Result<Json>(tl::in_place, std::move(scenario));

@@ -31,7 +31,7 @@ Manager::Manager(const ManagerEnvironment& environment, std::vector<Link> links,
       log_(environment.loop, environment.transport, environment.storage),
       probes_(environment.loop, environment.transport, environment.roster, std::move(links)),
       delegation_(environment.loop, environment.transport, environment.roster, environment.signer),
-      requester_(environment.loop, circuit_checker_, environment.roster),
+      requester_(environment.loop, circuit_checker_, delegation_.get_surveys(), environment.roster),
       orders_(environment.loop, environment.transport, log_, registers_, environment.roster,
               probes_, std::move(policy)),
       limit_requests_(environment.loop, orders_, environment.transport.get_local_node().asn),
@@ -58,6 +58,8 @@ Manager::Manager(const ManagerEnvironment& environment, std::vector<Link> links,
                           });
   delegation_.set_handler(wire::Request::kOrder,
                           std::bind_front(&OrderService::handle_order, &orders_));
+  delegation_.get_surveys().set_handler(
+      std::bind_front(&QueryResponder::handle_surveys, &responder_));
   log_.set_commit_handler([this] { registers_.start_write(); });
   probes_.set_alert_handler(std::bind_front(&Manager::handle_flood_alert, this));
   // A new roster changes the links too.

@@ -131,6 +131,7 @@ struct QueryResponder::PendingQuery {
   wire::QueryAnswer answer;
   std::shared_ptr<const std::vector<Link>> links;
   std::vector<const Link*> pending_links;     // Empty once the query is answered.
+  std::vector<const Link*> lookup_links;      // Those of them whose lookup is about to be sent.
   std::optional<wire::LookupRequest> lookup;  // Built for the first probe that needs it.
   Timer timer;
   Timer silence_timer;
@@ -155,9 +156,11 @@ void QueryResponder::update_links() {
   links_ = std::make_shared<const std::vector<Link>>(probes_.get_links());
   parallel_links_ = list_parallel_links(*links_);
   probed_link_count_ = 0;
+  probed_pruners_.clear();
   for (const Link& link : *links_) {
     if (!link.probe) continue;
-    pruners_.try_emplace(link.id, loop_, probes_, link.id);
+    probed_pruners_.push_back(
+        &pruners_.try_emplace(link.id, loop_, probes_, link.id).first->second);
     ++probed_link_count_;
   }
 }
@@ -239,12 +242,24 @@ void QueryResponder::handle_verdict(const std::shared_ptr<PendingQuery>& query, 
     query->pending_links.clear();
     send_answer(*query);
   } else {
-    const Duration timeout = std::max<Duration>(query->get_expiry_time() - loop_.now(), 0s);
-    if (!query->lookup) query->lookup = make_lookup_request(query->request);
-    query->lookup->set_timeout_ms(to_milliseconds(timeout * 3 / 4));
-    probes_.request_lookup(link->id, *query->lookup, query->request.deadline - loop_.now(),
-                           std::bind_front(&QueryResponder::handle_response, this, query, link));
+    query->lookup_links.push_back(link);
+    // The verdicts for one probe's links arrive together, and their lookups then share a message.
+    if (!probes_.shares_probe(link->id)) return send_lookups(query);
+    if (query->lookup_links.size() == 1) loop_.post([this, query] { send_lookups(query); });
   }
+}
+
+void QueryResponder::send_lookups(const std::shared_ptr<PendingQuery>& query) {
+  if (query->pending_links.empty() || query->lookup_links.empty()) return;
+  std::vector<std::pair<LinkId, ProbeClient::Callback<wire::LookupResponse>>> links;
+  for (const Link* link : std::exchange(query->lookup_links, {})) {
+    links.emplace_back(link->id,
+                       std::bind_front(&QueryResponder::handle_response, this, query, link));
+  }
+  const Duration timeout = std::max<Duration>(query->get_expiry_time() - loop_.now(), 0s);
+  if (!query->lookup) query->lookup = make_lookup_request(query->request);
+  query->lookup->set_timeout_ms(to_milliseconds(timeout * 3 / 4));
+  probes_.request_lookups(std::move(links), *query->lookup, query->request.deadline - loop_.now());
 }
 
 // Each link is decided on its own response, so a slow probe delays no other link's limit.

@@ -9,6 +9,7 @@
 #include "common/event_loop.h"
 #include "manager/lookup_pruner.h"
 #include "trace/request_handler.h"
+#include "trace/surveyor.h"
 
 namespace bifrost {
 
@@ -29,13 +30,17 @@ class QueryResponder {
 
   // A RequestHandler for wire::Request::kQuery.
   void handle_query(const IncomingRequest& request, ReplyFunction reply);
+  // A SurveyHandler.
+  void handle_surveys(std::vector<IncomingSurvey> surveys);
 
  private:
   struct PendingQuery;
+  struct PendingSurveys;
 
   void update_links();
   void handle_verdict(const std::shared_ptr<PendingQuery>& query, const Link* link,
                       bool needs_lookup);
+  void send_lookups(const std::shared_ptr<PendingQuery>& query);
   void handle_response(const std::shared_ptr<PendingQuery>& query, const Link* link,
                        Result<wire::LookupResponse> response);
   void skip_silent_probes(PendingQuery& query);
@@ -44,6 +49,9 @@ class QueryResponder {
                    Result<wire::LookupResponse> response) const;
   wire::EnforcementReport build_report(const IncomingRequest& request) const;
   void send_answer(PendingQuery& query) const;
+  void answer_surveys(PendingSurveys& pending);
+  wire::SurveyVerdict get_absent_verdict() const;
+  bool has_watch_results(const IncomingRequest& request) const;
 
   EventLoop& loop_;
   ProbePool& probes_;
@@ -54,6 +62,7 @@ class QueryResponder {
   size_t probed_link_count_ = 0;
   std::vector<wire::ParallelLink> parallel_links_;
   std::map<LinkId, LookupPruner> pruners_;
+  std::vector<LookupPruner*> probed_pruners_;  // Of the probed links of `links_`, in order.
   TimePoint forwarded_query_time_ = TimePoint::min();  // Of the latest one.
 };
 

@@ -19,8 +19,8 @@ constexpr Duration kMinBatchDelay = 20ms;
 constexpr Duration kMaxBatchDelay = 200ms;
 // Nearly all members answer a survey within this time, so its candidates share one request.
 constexpr Duration kDeferredBatchDelay = 700ms;
-// A survey costs every member two signature operations, and would delay the limits of the other
-// incidents in a burst. So it starts this long after the query, per member and such incident.
+// A signed survey costs every member two signature operations, and would delay the limits of the
+// other incidents in a burst. So it starts this long after the query, per member and such incident.
 constexpr Duration kSurveyDelayPerMember = 300us;
 constexpr Duration kMaxSurveyDelay = 2500ms;
 
@@ -50,26 +50,29 @@ std::vector<Sample> select_representatives(const wire::Query& query, const Sampl
 // The handlers of its outstanding requests own it.
 class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
  public:
-  SurveyedQuery(EventLoop& loop, Requester& requester, wire::Request request, wire::Query survey,
+  SurveyedQuery(EventLoop& loop, Requester& requester, Surveyor& surveyor,
+                std::shared_ptr<const Roster> roster, wire::Request request, wire::Query survey,
                 RequestOptions options, Requester::AnswerHandler on_answer,
                 Requester::CompletionHandler on_done)
       : loop_(loop),
         requester_(requester),
+        surveyor_(surveyor),
+        roster_(std::move(roster)),
         request_(std::move(request)),
         options_(std::move(options)),
         start_time_(loop.now()),
         on_answer_(std::move(on_answer)),
         on_done_(std::move(on_done)),
-        unsent_survey_(std::move(survey)) {}
+        survey_(std::move(survey)) {}
 
-  void start_forwarding(size_t member_count) {
+  void start_forwarding() {
     wire::Request request = request_;
     request.mutable_query()->set_forwards_on_match(true);
     const auto self = shared_from_this();
     requester_.send_request(
         std::move(request),
         {{}, options_.reference, options_.timeout, [self](Asn) { self->end_forwarding(); }},
-        std::bind_front(&SurveyedQuery::handle_forwarded_answer, self, member_count),
+        std::bind_front(&SurveyedQuery::handle_forwarded_answer, self),
         [self](const std::vector<MemberFailure>& failures) {
           self->has_reached_entries_ = failures.empty() && !self->may_miss_members_;
           self->end_forwarding();
@@ -80,26 +83,87 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
   void send_survey() {
     static auto& surveys = get_counter("surveys_total", "Queries that included a survey.");
     surveys.Increment();
-    wire::Request request;
-    request.set_incident_id(request_.incident_id());
-    *request.mutable_query() = *std::exchange(unsent_survey_, std::nullopt);
-    send_request(std::move(request), options_.targets,
-                 std::bind_front(&SurveyedQuery::handle_survey_answer, shared_from_this()));
+    has_sent_survey_ = true;
+    const auto self = shared_from_this();
+    surveyor_.start_survey(
+        survey_,
+        {list_unsurveyed_members(), options_.reference, get_remaining_time() * 3 / 4,
+         places_limits(request_) && !has_reached_entries_},
+        std::bind_front(&SurveyedQuery::handle_verdict, self),
+        [self] { self->schedule_signed_survey(); });
   }
 
  private:
+  Duration get_remaining_time() const {
+    return std::max<Duration>(start_time_ + options_.timeout - loop_.now(), 0s);
+  }
+
+  std::vector<Asn> list_unsurveyed_members() {
+    std::vector<Asn> targets = options_.targets;
+    if (targets.empty()) {
+      for (const Member& member : roster_->get_members()) targets.push_back(member.asn);
+    }
+    std::ranges::sort(targets);
+    std::ranges::sort(surveyed_members_);
+    std::vector<Asn> asns;
+    std::ranges::set_difference(targets, surveyed_members_, std::back_inserter(asns));
+    return asns;
+  }
+
+  void handle_verdict(Asn responder, wire::SurveyVerdict verdict) {
+    if (verdict == wire::SURVEY_VERDICT_NEEDS_SIGNED_SURVEY) return;
+    surveyed_members_.push_back(responder);
+    if (verdict == wire::SURVEY_VERDICT_NEEDS_SAMPLES) return add_candidate(responder);
+    wire::Answer answer;
+    answer.mutable_query()->set_is_scope_absent(true);
+    answer.mutable_query()->set_has_unprobed_edge_links(verdict != wire::SURVEY_VERDICT_ABSENT);
+    answer.mutable_query()->set_has_unprobed_ixp_links(
+        verdict == wire::SURVEY_VERDICT_ABSENT_WITH_UNPROBED_IXP);
+    // No relay can have shifted the reference time, which these ages express.
+    answer.set_max_reference_age_on_arrival_ns((start_time_ - options_.reference.time).count());
+    answer.set_min_reference_age_on_signing_ns((loop_.now() - options_.reference.time).count());
+    deliver_answer(responder, answer);
+  }
+
+  // The timer owns this object until it fires.
+  void schedule_signed_survey() {
+    const Duration delay = start_time_ + survey_delay_ - loop_.now();
+    if (delay <= 0s || list_unsurveyed_members().size() < kMinSurveyMemberCount) {
+      return send_signed_survey();
+    }
+    survey_timer_ =
+        loop_.schedule(delay, [self = shared_from_this()] { self->send_signed_survey(); });
+  }
+
+  // A request to every member also lists those of a pending roster, so it is sent even if all
+  // others are excluded.
+  void send_signed_survey() {
+    std::vector<Asn> targets = list_unsurveyed_members();
+    static auto& members = get_counter("signed_survey_members_total",
+                                       "Members that an unsigned survey left to a signed one.");
+    members.Increment(targets.size());
+    if (targets.empty() && !options_.targets.empty()) return handle_completion(true, {});
+    if (options_.targets.empty()) targets.clear();
+    wire::Request request;
+    request.set_incident_id(request_.incident_id());
+    *request.mutable_query() = std::move(survey_);
+    send_request(std::move(request), std::move(targets),
+                 std::bind_front(&SurveyedQuery::handle_survey_answer, shared_from_this()));
+  }
+
   // A deferred survey is cheaper in a burst, but names the entries about 1 s later.
   wire::Priority get_priority() const {
     return has_reached_entries_ && survey_delay_ > 0s ? wire::PRIORITY_LATER_ROUND
                                                       : request_.priority();
   }
 
-  void handle_forwarded_answer(size_t member_count, Asn responder, wire::Answer& answer) {
+  void handle_forwarded_answer(Asn responder, wire::Answer& answer) {
     const int64_t other_count = std::clamp<int64_t>(answer.recent_forwarded_count(), 1, 1000) - 1;
-    survey_delay_ = std::clamp(kSurveyDelayPerMember * other_count * int64_t(member_count),
-                               survey_delay_, kMaxSurveyDelay);
+    survey_delay_ =
+        std::clamp(kSurveyDelayPerMember * other_count * std::ssize(roster_->get_members()),
+                   survey_delay_, kMaxSurveyDelay);
     // Only a request to every member reports those of a responder's newer roster.
-    if (answer.roster_asns().empty()) unsurveyed_members_.push_back(responder);
+    if (answer.roster_asns().empty()) surveyed_members_.push_back(responder);
     may_miss_members_ |= !answer.query().unprobed_peer_asns().empty();
     may_miss_members_ ? end_forwarding() : schedule_survey();
     deliver_answer(responder, answer);
@@ -114,12 +178,8 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
   // A failed hop is reported, so silence usually means that the hubs are busy with a burst.
   // The timer owns this object until it fires.
   void schedule_survey() {
-    if (!unsent_survey_) return;
-    TimePoint time = start_time_ + options_.timeout * 2 / 5;
-    if (forwarding_end_) {
-      const Duration allowance = compute_overload_allowance(loop_.get_scheduling_delay());
-      time = std::min(time, std::max(start_time_ + survey_delay_, *forwarding_end_ + allowance));
-    }
+    if (has_sent_survey_) return;
+    const TimePoint time = forwarding_end_.value_or(start_time_ + options_.timeout * 2 / 5);
     survey_timer_ = loop_.schedule(std::max<Duration>(time - loop_.now(), 0s),
                                    [self = shared_from_this()] { self->send_survey(); });
   }
@@ -128,12 +188,11 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
                     Requester::AnswerHandler on_answer) {
     const bool is_survey = request.query().is_survey();
     request.set_priority(get_priority());
-    const Duration timeout = std::max<Duration>(start_time_ + options_.timeout - loop_.now(), 0s);
-    ++pending_request_count_;
+    if (!is_survey) ++pending_request_count_;
     requester_.send_request(
         std::move(request),
-        {std::move(targets), options_.reference, timeout, options_.on_no_route,
-         unsurveyed_members_},
+        {std::move(targets), options_.reference, get_remaining_time(), options_.on_no_route,
+         is_survey ? surveyed_members_ : std::vector<Asn>()},
         std::move(on_answer),
         std::bind_front(&SurveyedQuery::handle_completion, shared_from_this(), is_survey));
   }
@@ -163,6 +222,10 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
     if (answer.query().is_scope_absent() && answer.query().links().empty()) {
       return deliver_answer(responder, answer);
     }
+    add_candidate(responder);
+  }
+
+  void add_candidate(Asn responder) {
     if (answered_.contains(responder)) return;
     candidates_.push_back(responder);
     if (candidates_.size() > 1) return;
@@ -192,21 +255,25 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
 
   EventLoop& loop_;
   Requester& requester_;
+  Surveyor& surveyor_;
+  const std::shared_ptr<const Roster> roster_;
   const wire::Request request_;
   const RequestOptions options_;
   const TimePoint start_time_;
   const Requester::AnswerHandler on_answer_;
   const Requester::CompletionHandler on_done_;
-  std::optional<wire::Query> unsent_survey_;
+  wire::Query survey_;
+  bool has_sent_survey_ = false;
+  std::vector<Asn> surveyed_members_;  // Have answered the forwarded query or the unsigned survey.
   std::set<Asn> answered_;
   std::vector<Asn> candidates_;  // Have answered the survey and await the samples.
   std::vector<MemberFailure> failures_;
-  int pending_request_count_ = 0;  // Excludes the forwarded query, which no outcome depends on.
+  // The surveys count as one. No outcome depends on the forwarded query.
+  int pending_request_count_ = 1;
   bool is_complete_ = false;
   Timer batch_timer_;
 
   // These describe the forwarded query.
-  std::vector<Asn> unsurveyed_members_;
   std::optional<TimePoint> forwarding_end_;
   bool may_miss_members_ = false;
   bool has_reached_entries_ = false;
@@ -251,11 +318,12 @@ void SurveyingRequester::send_request(wire::Request request, RequestOptions opti
                             std::move(on_done));
     return;
   }
-  const bool is_forwarded = places_limits(request) && options.targets.empty();
-  const auto query =
-      std::make_shared<SurveyedQuery>(loop_, requester_, std::move(request), std::move(*survey),
-                                      std::move(options), std::move(on_answer), std::move(on_done));
-  is_forwarded ? query->start_forwarding(target_count) : query->send_survey();
+  const bool is_forwarded =
+      (request.query().has_watch() || places_limits(request)) && options.targets.empty();
+  const auto query = std::make_shared<SurveyedQuery>(
+      loop_, requester_, surveyor_, roster_.get(), std::move(request), std::move(*survey),
+      std::move(options), std::move(on_answer), std::move(on_done));
+  is_forwarded ? query->start_forwarding() : query->send_survey();
 }
 
 }  // namespace bifrost

@@ -4,8 +4,9 @@
 // prove that the scope is absent has thereby answered; only the others receive the samples.
 // See journal/survey.md.
 //
-// A query that places limits first follows its matches (match_forwarder.h), and the survey then
-// covers the members that it has not reached.
+// The survey is unsigned (survey_service.h). A signed one then covers the members without a
+// verdict, with the failover of any request. An incident's round first follows its matches
+// (match_forwarder.h), and the surveys cover the members that it has not reached.
 #pragma once
 
 #include <optional>
@@ -13,6 +14,7 @@
 #include "common/event_loop.h"
 #include "roster/roster.h"
 #include "trace/requester.h"
+#include "trace/surveyor.h"
 
 namespace bifrost {
 
@@ -24,8 +26,9 @@ std::optional<wire::Query> make_survey(const wire::Query& query);
 
 class SurveyingRequester final : public Requester {
  public:
-  SurveyingRequester(EventLoop& loop, Requester& requester, const RosterHolder& roster)
-      : loop_(loop), requester_(requester), roster_(roster) {}
+  SurveyingRequester(EventLoop& loop, Requester& requester, Surveyor& surveyor,
+                     const RosterHolder& roster)
+      : loop_(loop), requester_(requester), surveyor_(surveyor), roster_(roster) {}
 
   void send_request(wire::Request request, RequestOptions options, AnswerHandler on_answer,
                     CompletionHandler on_done) override;
@@ -34,6 +37,7 @@ class SurveyingRequester final : public Requester {
  private:
   EventLoop& loop_;
   Requester& requester_;
+  Surveyor& surveyor_;
   const RosterHolder& roster_;
 };
 

@@ -67,7 +67,7 @@ TEST(SurveyTest, SmallBatchIsSurveyedOnlyForIncident) {
   EXPECT_TRUE(make_survey(query));
 }
 
-class SurveyingRequesterTest : public testing::Test, private Requester {
+class SurveyingRequesterTest : public testing::Test, private Requester, private Surveyor {
  protected:
   struct Call {
     wire::Request request;
@@ -104,12 +104,22 @@ class SurveyingRequesterTest : public testing::Test, private Requester {
 
   SimulatedLoop loop_;
   RosterHolder roster_{nullptr};
-  SurveyingRequester requester_{loop_, *this, roster_};
+  SurveyingRequester requester_{loop_, *this, *this, roster_};
   std::deque<Call> calls_;
   std::vector<uint32_t> answered_;
   std::vector<uint32_t> failed_;
+  // Of the unsigned survey, which ends at once.
+  std::map<uint32_t, wire::SurveyVerdict> verdicts_;
+  std::optional<SurveyOptions> survey_options_;
 
  private:
+  void start_survey(wire::Query /*query*/, SurveyOptions options, VerdictHandler on_verdict,
+                    std::function<void()> on_done) override {
+    survey_options_ = std::move(options);
+    for (const auto& [asn, verdict] : verdicts_) on_verdict({asn}, verdict);
+    on_done();
+  }
+
   void send_request(wire::Request request, RequestOptions options, AnswerHandler on_answer,
                     CompletionHandler on_done) override {
     calls_.push_back(
@@ -173,6 +183,24 @@ TEST_F(SurveyingRequesterTest, SurveyCoversTheMembersThatForwardingDidNotReach) 
   EXPECT_THAT(failed_, ElementsAre(5));
 }
 
+TEST_F(SurveyingRequesterTest, SignedSurveyCoversOnlyTheMembersWithoutAVerdict) {
+  verdicts_ = {{2, wire::SURVEY_VERDICT_ABSENT},
+               {3, wire::SURVEY_VERDICT_NEEDS_SAMPLES},
+               {4, wire::SURVEY_VERDICT_NEEDS_SIGNED_SURVEY}};
+  send_query(kMinSurveyMemberCount, 1000, true);
+  deliver_answer(0, 1, false);
+  calls_.at(0).on_done({});
+  loop_.run_for(1s);
+  EXPECT_EQ(survey_options_->targets.size(), kMinSurveyMemberCount - 1);
+  EXPECT_FALSE(survey_options_->is_urgent);
+  EXPECT_THAT(answered_, ElementsAre(1, 2));
+  EXPECT_THAT(calls_.at(1).options.excluded_members, ElementsAre(Asn{1}, Asn{2}, Asn{3}));
+  EXPECT_THAT(calls_.at(2).options.targets, ElementsAre(Asn{3}));
+  calls_.at(1).on_done({{.asn = {4}}});
+  calls_.at(2).on_done({{.asn = {3}}});
+  EXPECT_THAT(failed_, ElementsAre(3, 4));
+}
+
 TEST_F(SurveyingRequesterTest, FailedForwardingStartsAnUrgentSurvey) {
   send_query(kMinSurveyMemberCount, 1000, true);
   calls_.at(0).options.on_no_route({2});
@@ -200,11 +228,12 @@ TEST_F(SurveyingRequesterTest, MemberWithAnUnprobedPeerStartsAnUrgentSurvey) {
   EXPECT_THAT(calls_.at(1).options.excluded_members, ElementsAre(Asn{1}));
 }
 
-TEST_F(SurveyingRequesterTest, ReportedBurstDelaysTheSurveyForABoundedTime) {
-  send_query(kMinSurveyMemberCount, 1000, true);
+TEST_F(SurveyingRequesterTest, ReportedBurstDelaysALargeSignedSurveyForABoundedTime) {
+  send_query(kMinSurveyMemberCount + 1, 1000, true);
   deliver_answer(0, 1, false, UINT32_MAX);
   calls_.at(0).on_done({});
   loop_.run_for(1s);
+  EXPECT_TRUE(survey_options_);
   EXPECT_EQ(calls_.size(), 1);
   loop_.run_for(2s);
   EXPECT_EQ(calls_.size(), 2);

@@ -1,0 +1,104 @@
+// QueryResponder's answers to unsigned surveys. All that arrive together wait for the summaries
+// once, and each then costs a bit test per link.
+#include "manager/query_responder.h"
+
+namespace bifrost {
+namespace {
+
+// At most this many summary requests a second, and no more than one per probe and interval.
+constexpr Duration kSurveySummaryIntervalPerProbe = 500us;
+constexpr Duration kSurveySummaryInterval = 500ms;
+constexpr Duration kUrgentSurveySummaryInterval = 100ms;
+// After its interval and this time, a probe without a summary makes its member need the samples.
+constexpr Duration kSurveySummaryWait = 700ms;
+
+}  // namespace
+
+struct QueryResponder::PendingSurveys {
+  std::vector<IncomingSurvey> surveys;  // Empty once they are answered.
+  std::vector<std::optional<QueryScope>> scopes;
+  size_t pending_link_count = 0;
+  Timer timer;
+};
+
+void QueryResponder::handle_surveys(std::vector<IncomingSurvey> surveys) {
+  const auto pending = std::make_shared<PendingSurveys>(std::move(surveys));
+  // It has no destination, so its verdict waits until the summaries cover every survey.
+  QueryScope interval{.slots = std::vector<DestinationSlot>(),
+                      .start = TimePoint::max(),
+                      .end = TimePoint::min(),
+                      .traffic_start = TimePoint::max()};
+  Duration summary_interval = kSurveySummaryInterval;
+  const TimePoint min_time = loop_.now() - kBucketLifetime;
+  for (const IncomingSurvey& survey : pending->surveys) {
+    const std::optional<QueryScope>& scope = pending->scopes.emplace_back(
+        get_query_scope(survey.request.request->query(), survey.request.reference, false));
+    if (!scope || scope->traffic_start <= min_time) continue;
+    interval.traffic_start = std::min(interval.traffic_start, scope->traffic_start);
+    interval.end = std::max(interval.end, scope->end);
+    if (survey.is_urgent) summary_interval = kUrgentSurveySummaryInterval;
+  }
+  if (interval.end == TimePoint::min() || probed_link_count_ == 0) return answer_surveys(*pending);
+  // An earlier gap must not end the wait for the surveys that it does not concern.
+  interval.start = interval.end;
+
+  const Duration allowance = compute_overload_allowance(loop_.get_scheduling_delay());
+  summary_interval =
+      std::clamp<Duration>(kSurveySummaryIntervalPerProbe * int64_t(probed_link_count_),
+                           summary_interval, kSurveySummaryInterval);
+  pending->timer = loop_.schedule(summary_interval + kSurveySummaryWait + allowance,
+                                  [this, &batch = *pending] { answer_surveys(batch); });
+  pending->pending_link_count = probed_link_count_;
+  const auto scope = std::make_shared<const QueryScope>(std::move(interval));
+  for (LookupPruner* pruner : probed_pruners_) {
+    pruner->check_query(scope, summary_interval, [this, pending](bool /*needs_lookup*/) {
+      if (--pending->pending_link_count == 0) answer_surveys(*pending);
+    });
+  }
+}
+
+void QueryResponder::answer_surveys(PendingSurveys& pending) {
+  pending.timer.cancel();
+  const std::vector<IncomingSurvey> surveys = std::exchange(pending.surveys, {});
+  if (surveys.empty()) return;
+  for (LookupPruner* pruner : probed_pruners_) {
+    const DestinationIndex* index = pruner->get_current_index();
+    for (std::optional<QueryScope>& scope : pending.scopes) {
+      if (scope &&
+          (index == nullptr || index->check_scope(*scope) != DestinationIndex::Verdict::kAbsent)) {
+        scope.reset();
+      }
+    }
+  }
+  const wire::SurveyVerdict absent_verdict = get_absent_verdict();
+  for (size_t index = 0; index < surveys.size(); ++index) {
+    const bool is_absent = pending.scopes[index] && !has_watch_results(surveys[index].request);
+    surveys[index].reply(is_absent ? absent_verdict : wire::SURVEY_VERDICT_NEEDS_SAMPLES);
+  }
+}
+
+// The origin's roster is not older than this member's, so it sees the links as they are.
+wire::SurveyVerdict QueryResponder::get_absent_verdict() const {
+  wire::SurveyVerdict verdict = wire::SURVEY_VERDICT_ABSENT;
+  for (const Link& link : *links_) {
+    if (link.probe) continue;
+    if (link.is_member_link()) return wire::SURVEY_VERDICT_NEEDS_SIGNED_SURVEY;
+    if (!link.is_edge()) continue;
+    verdict = std::max(verdict, link.kind == wire::LINK_KIND_IXP
+                                    ? wire::SURVEY_VERDICT_ABSENT_WITH_UNPROBED_IXP
+                                    : wire::SURVEY_VERDICT_ABSENT_WITH_UNPROBED_EDGE);
+  }
+  return verdict;
+}
+
+// True if an answer would report leases or sampled links.
+bool QueryResponder::has_watch_results(const IncomingRequest& request) const {
+  if (!request.request->query().has_watch()) return false;
+  wire::QueryAnswer answer;
+  *answer.mutable_enforcement() = build_report(request);
+  if (report_flows_) report_flows_(request, answer);
+  return !answer.enforcement().leases().empty() || !answer.enforcement().expired_leases().empty() ||
+         !answer.flow_links().empty();
+}
+
+}  // namespace bifrost
