@@ -259,6 +259,7 @@ class HeaderSearch {
     const Coverage current{sum_weights(traffic_) / traffic_weight_,
                            normal_scale_.count_packets(normal_) / normal_count_};
     const double min_traffic = is_precise() ? kMinKeptFraction * current.traffic : 0;
+    const double log_precision = compute_log_precision(current);
     std::optional<Condition> best_condition;
     double best_gain = 0;
     double min_gain = 0;
@@ -266,8 +267,9 @@ class HeaderSearch {
       if (coverage.traffic <= min_traffic ||
           (conditions == Conditions::kNewValues && coverage.normal > 0))
         return;
-      const double gain =
-          coverage.traffic * (compute_log_precision(coverage) - compute_log_precision(current));
+      // The log precision is negative, which bounds the gain.
+      if (-coverage.traffic * log_precision <= min_gain) return;
+      const double gain = coverage.traffic * (compute_log_precision(coverage) - log_precision);
       if (gain <= min_gain) return;
       best_condition = condition;
       best_gain = min_gain = gain;
@@ -293,15 +295,31 @@ class HeaderSearch {
     return best_condition;
   }
 
+  template <typename Sum>
+  ValueTable<Sum> index_values(Field field) const {
+    ValueTable<Sum> table;
+    for (const PacketPointers* packets : {&traffic_, &normal_}) {
+      for (const ObservedPacket* packet : *packets) {
+        if (const auto value = get_field(*packet, field)) table.add_value(*value);
+      }
+    }
+    for (uint16_t band = 0; field == Field::kTtlBand && band < kTtlBands.size(); ++band)
+      table.add_value(band);
+    table.create_sums();
+    return table;
+  }
+
   std::map<FieldSet, Coverage> measure_sets(Field field, bool is_ipv6) const {
-    ValueUses uses;
+    auto table = index_values<ValueUse>(field);
     for (const ObservedPacket* packet : traffic_) {
-      if (const auto value = get_field(*packet, field)) uses[*value].add_traffic(*packet);
+      if (const auto value = get_field(*packet, field)) table.get_sum(*value).add_traffic(*packet);
     }
     for (const ObservedPacket* packet : normal_) {
       if (const auto value = get_field(*packet, field))
-        uses[*value].add_normal(*packet, normal_scale_.count_packet(*packet) / normal_count_);
+        table.get_sum(*value).add_normal(*packet,
+                                         normal_scale_.count_packet(*packet) / normal_count_);
     }
+    const ValueUses uses = table.take_sums();
     std::map<FieldSet, Coverage> sets;
     for (const FieldSet& values : field == Field::kProtocolSet
                                       ? find_unused_protocols(uses, is_ipv6)
@@ -316,23 +334,24 @@ class HeaderSearch {
     return sets;
   }
 
-  std::map<uint16_t, Coverage> measure_values(Field field) const {
-    std::map<uint16_t, Coverage> values;
+  ValueTable<Coverage>::Sums measure_values(Field field) const {
+    auto table = index_values<Coverage>(field);
     for (const ObservedPacket* packet : traffic_) {
       if (const auto value = get_field(*packet, field)) {
-        values[*value].traffic += packet->weight_pps / traffic_weight_;
+        table.get_sum(*value).traffic += packet->weight_pps / traffic_weight_;
       }
     }
     for (const ObservedPacket* packet : normal_) {
       const auto value = get_field(*packet, field);
       if (!value) continue;
       const double fraction = normal_scale_.count_packet(*packet) / normal_count_;
-      values[*value].normal += fraction;
+      table.get_sum(*value).normal += fraction;
       if (field == Field::kTtlBand && *value > 0 &&
           get_entry_ttls(*value - 1).contains(*packet->ttl)) {
-        values[*value - 1].normal += fraction;
+        table.get_sum(*value - 1).normal += fraction;
       }
     }
+    auto values = table.take_sums();
     Coverage total;
     const auto accumulate = [&](auto& element) {
       total = {total.traffic + element.second.traffic, total.normal + element.second.normal};

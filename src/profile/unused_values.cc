@@ -13,8 +13,6 @@ constexpr std::array<FieldRange, 4> kPortRanges = {{{0, kMinClientPort - 1},
                                                     {kMinClientPort, kMinEphemeralPort - 1},
                                                     {kMinEphemeralPort, 49151},
                                                     {49152, UINT16_MAX}}};
-// A client's port occurs in one network, or by chance in two.
-constexpr size_t kMinServiceNetworkCount = 3;
 constexpr double kMinFrequentValueFraction = 0.05;
 constexpr size_t kMinFrequentValueCount = 4;
 // A range stays if the traffic's part in it is at least this multiple of the normal packets' part.
@@ -59,8 +57,9 @@ void ValueUse::add_traffic(const ObservedPacket& packet) {
 
 void ValueUse::add_normal(const ObservedPacket& packet, double fraction) {
   normal_fraction += fraction;
-  if (normal_networks.size() < kMinServiceNetworkCount)
-    normal_networks.insert(get_source_network(packet.input.get_source()));
+  if (normal_networks.size() == kMinServiceNetworkCount) return;
+  const Prefix network = get_source_network(packet.input.get_source());
+  if (std::ranges::count(normal_networks, network) == 0) normal_networks.push_back(network);
 }
 
 std::vector<FieldSet> find_unused_ports(const ValueUses& uses) {

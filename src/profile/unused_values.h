@@ -3,12 +3,15 @@
 // ranges and the services' ports, so a gap that chance left in the profile is never a result.
 #pragma once
 
-#include <map>
-#include <set>
+#include <boost/container/static_vector.hpp>
 
 #include "profile/observed_packet.h"
+#include "profile/value_table.h"
 
 namespace bifrost {
+
+// A client's port occurs in one network, or by chance in two.
+inline constexpr size_t kMinServiceNetworkCount = 3;
 
 struct ValueUse {
   void add_traffic(const ObservedPacket& packet);
@@ -17,9 +20,10 @@ struct ValueUse {
   double traffic_weight = 0;
   size_t traffic_count = 0;
   double normal_fraction = 0;
-  std::set<Prefix> normal_networks;  // Of the sources.
+  // The first distinct networks of the sources.
+  boost::container::static_vector<Prefix, kMinServiceNetworkCount> normal_networks;
 };
-using ValueUses = std::map<uint16_t, ValueUse>;
+using ValueUses = ValueTable<ValueUse>::Sums;
 
 // Both omit the frequent values of the traffic, which are floods or services of their own, and any
 // set that leaves too few samples. The first set of ports lacks only the services, and the second
