@@ -855,7 +855,7 @@ components:
           asn: {type: integer}
           reason:
             enum: [timeout, unreachable, busy, refused, invalid_answer, not_in_roster, probe_down,
-                   coverage_gap, delayed, expired, not_asked]
+                   coverage_gap, delayed, expired, not_asked, pending]
           partial: {type: boolean, description: The member answered and its matches count.}
           detail: {type: string}
           retry_after_s: {type: number}

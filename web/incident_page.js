@@ -160,6 +160,11 @@ function describeBitRates({delivered_bps: delivered, offered_bps: offered}) {
   return `; ${formatBitRate(delivered)}${offered ? ` of ${formatBitRate(offered)}` : ''}`;
 }
 
+/** @param {{reason: string}} member */
+function isPending(member) {
+  return member.reason === 'pending';
+}
+
 /**
  * @param {Incident} incident
  * @param {Source[]} sources
@@ -168,6 +173,7 @@ function renderOpenTiles(incident, sources) {
   const limitCount = incident.limits.filter(isInForce).length;
   const unlimitedCount = countUnlimitedEntries(sources);
   const gapCount = incident.unreached.filter((member) => member.partial).length;
+  const pendingCount = incident.unreached.filter(isPending).length;
   const boundaryCount = incident.boundaries.length;
   const unknownCount = new Set([
     ...incident.unreached.map((member) => member.asn),
@@ -186,7 +192,8 @@ function renderOpenTiles(incident, sources) {
     renderClientsTile(incident),
     renderTile('Unknown', unknownCount > 0 ? 'warning' : 'neutral',
       formatCount(unknownCount, 'member'),
-      `${incident.unreached.length - gapCount} silent, ${gapCount} with gaps, ` +
+      (pendingCount > 0 ? `${pendingCount} pending, ` : '') +
+      `${incident.unreached.length - gapCount - pendingCount} silent, ${gapCount} with gaps, ` +
       formatCount(boundaryCount, 'boundary', 'boundaries')));
 }
 
@@ -199,18 +206,21 @@ function renderUnknownCard(incident, members) {
   const renderItem = (asn, badge, note) => h('li', {},
     h('div.item-title', {}, h('b', {}, members.getLabel(asn)), badge),
     renderNote(note), renderNote(members.getContact(asn)));
+  const pendingCount = incident.unreached.filter(isPending).length;
   const items = [
     ...incident.boundaries.map((entry) => renderItem(entry.boundary_asn || entry.asn,
       renderBadge('warning', 'boundary'),
       `${formatPercentage(entry.share)} of the flood is last seen at AS${entry.asn} on ` +
       `${entry.link}.`)),
-    ...incident.unreached.filter((member) => !member.partial).map((member) =>
+    ...incident.unreached.filter((member) => !member.partial && !isPending(member)).map((member) =>
       renderItem(member.asn, renderBadge('critical', formatConstant(member.reason)),
         member.detail || 'Did not answer.')),
     ...incident.unreached.filter((member) => member.partial).map((member) =>
       renderItem(member.asn, renderBadge('neutral', formatConstant(member.reason)),
         'Answered, with gaps on ' +
         `${[...new Set((member.gaps || []).map((gap) => gap.link))].join(', ')}.`)),
+    ...(pendingCount > 0 ?
+      [h('li', {}, `${formatCount(pendingCount, 'answer')} pending.`)] : []),
   ];
   return renderCard('What the trace cannot see', items.length > 0 ?
     h('ul.items.scrollable', {}, items) : h('p.empty', {}, 'No unreached member or boundary.'));

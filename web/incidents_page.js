@@ -71,7 +71,8 @@ function renderOpening(incident) {
 
 /** @param {IncidentSummary} incident */
 function renderWarnings(incident) {
-  const {limits, undecided, unreached} = incident;
+  const {limits, undecided} = incident;
+  const unreached = incident.unreached.filter((member) => member.reason !== 'pending');
   const unlimitedCount = incident.flooded ? countUnlimitedEntries(listSources(incident)) : 0;
   const harmfulCount = limits.filter((limit) => limit.harmful).length;
   const badges = [

@@ -324,8 +324,13 @@ void add_unreached_sections(const Json& unreached, const MemberDirectory& member
   Section partial{.title = "Members that answered with gaps (their matches count)",
                   .column_names = {"Member", "Reason", "Links"}};
   size_t expired_count = 0;
+  size_t pending_count = 0;
   for (const Json& member : unreached) {
     const uint32_t asn = member.at("asn");
+    if (member.at("reason") == "pending") {
+      ++pending_count;
+      continue;
+    }
     if (!member.at("partial")) {
       silent.rows.push_back({members.get_label(asn), member.at("reason"), members.get_contact(asn),
                              member.value("detail", "")});
@@ -346,6 +351,9 @@ void add_unreached_sections(const Json& unreached, const MemberDirectory& member
   }
   if (expired_count > 0) {
     partial.paragraph = fmt::format("Digests have expired at {} member(s).", expired_count);
+  }
+  if (pending_count > 0) {
+    silent.paragraph = fmt::format("The answers of {} member(s) are pending.", pending_count);
   }
   document.push_back(std::move(silent));
   document.push_back(std::move(partial));

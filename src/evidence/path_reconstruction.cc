@@ -132,6 +132,9 @@ class SamplePath {
     const std::map<Asn, PathNode>& nodes = graph_.get_nodes();
     if (match.observation->kind == wire::LINK_KIND_SCRUBBER) return;
     if (match.is_edge()) {
+      // Any member that has yet to answer may have sent the sample through the exchange.
+      if (match.observation->kind == wire::LINK_KIND_IXP && graph_.get_round().is_preliminary())
+        return;
       if (!nodes.at(match.get_asn()).is_contradicted) starts_.push_back({match.observation});
       return;
     }

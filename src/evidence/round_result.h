@@ -104,6 +104,10 @@ class RoundResult {
   TimePoint get_query_time() const { return query_time_; }
   void set_query_time(TimePoint time) { query_time_ = time; }
 
+  // True while members off the samples' known paths are still expected to answer.
+  bool is_preliminary() const { return is_preliminary_; }
+  void set_preliminary(bool is_preliminary) { is_preliminary_ = is_preliminary; }
+
   Asn get_origin() const { return origin_; }
   const WeightedSamples& get_samples() const { return samples_; }
   size_t get_sample_count() const { return input_hashes_.size(); }
@@ -129,6 +133,7 @@ class RoundResult {
 
   Asn origin_;
   TimePoint query_time_ = TimePoint::min();
+  bool is_preliminary_ = false;
   WeightedSamples samples_;
   std::vector<uint64_t> input_hashes_;
   std::vector<uint32_t> first_equal_samples_;  // Index of the first sample with the same input.

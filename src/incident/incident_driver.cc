@@ -12,11 +12,19 @@
 #include "incident/sampling/link_sample_request.h"
 #include "incident/sampling/profile_merge.h"
 #include "incident/scheduling/counted_filters.h"
+#include "incident/scheduling/settings_change.h"
 
 namespace bifrost {
 namespace {
 
 constexpr Duration kPollInterval = 250ms;
+// The chart has a point per second.
+constexpr Duration kSteadyPollInterval = 1s;
+// Without new observations, a plan changes only with time, as when a renewal becomes due.
+constexpr Duration kPlanInterval = kPollInterval;
+constexpr Duration kSteadyPlanInterval = 2500ms;
+// A stream of alerts must not starve the later rounds.
+constexpr Duration kMaxYieldDuration = 1s;
 constexpr Duration kSuspendedRetryDelay = 20ms;
 // Further repeats of one packet add little evidence but match in every bucket of every link.
 constexpr size_t kMaxRepeatsPerRound = 32;
@@ -61,6 +69,10 @@ void IncidentDriver::inherit_findings(const wire::IncidentFindings& findings,
 void IncidentDriver::update_settings(IncidentSettings settings) {
   const bool has_new_scope =
       settings.filter != settings_.filter || settings.exempt_sources != settings_.exempt_sources;
+  if (!has_same_commands(settings, settings_)) {
+    plan_time_ = TimePoint::min();
+    resume_steps();
+  }
   settings_ = std::move(settings);
   lease_controller_.apply_settings(settings_);
   redirects_.apply_settings();
@@ -92,15 +104,19 @@ void IncidentDriver::run_step() {
     if (!has_contact()) poll_victim();
     return schedule_step(now + kSuspendedRetryDelay);
   }
-  reconcile_limits();
   scheduler_.advance_time();
+  if (now >= plan_time_ + (scheduler_.is_steady() ? kSteadyPlanInterval : kPlanInterval)) {
+    reconcile_limits();
+    scheduler_.advance_time();
+  }
   for (SampleStream* stream : streams_.all) stream->window.advance_time(now);
 
   SampleStream& stream = *std::ranges::min(
       streams_.all, {}, [&](const auto* each) { return scheduler_.get_due_time(*each); });
   const TimePoint status_round_time = scheduler_.get_status_round_time();
-  const TimePoint round_time = std::max(
+  TimePoint round_time = std::max(
       {scheduler_.get_earliest_round_time(), sampling_deadline_, scheduler_.get_due_time(stream)});
+  if (now >= round_time && yields_to_first_rounds(stream)) round_time = now + kPollInterval;
 
   is_awaiting_reply_ = true;
   if (now >= round_time) {
@@ -112,9 +128,23 @@ void IncidentDriver::run_step() {
   schedule_step(std::min({round_time, status_round_time, next_poll_time_}));
 }
 
+Duration IncidentDriver::get_poll_interval() const {
+  return scheduler_.is_steady() ? kSteadyPollInterval : kPollInterval;
+}
+
+bool IncidentDriver::yields_to_first_rounds(const SampleStream& stream) {
+  if (!record_.has_named_entry() || stream.unsent_samples || scheduler_.has_priority(stream) ||
+      !callbacks_.has_pending_first_round()) {
+    yield_time_.reset();
+    return false;
+  }
+  yield_time_ = yield_time_.value_or(loop_.now());
+  return loop_.now() < *yield_time_ + kMaxYieldDuration;
+}
+
 void IncidentDriver::poll_victim() {
   if (loop_.now() < next_poll_time_) return;
-  next_poll_time_ = loop_.now() + kPollInterval;
+  next_poll_time_ = loop_.now() + get_poll_interval();
   if (!monitor_.is_measuring()) measure_victim(nullptr);
 }
 
@@ -154,7 +184,8 @@ void IncidentDriver::advance_stream(SampleStream& stream) {
 
 // Without a `stream`, measures only the rate.
 void IncidentDriver::measure_victim(SampleStream* stream) {
-  MeasurementRequest request{.filter = settings_.filter};
+  MeasurementRequest request{.filter = settings_.filter,
+                             .checks_inbound = stream != nullptr || !scheduler_.is_steady()};
   if (stream != nullptr) request.max_sample_count = scheduler_.get_sample_count(*stream);
   // A flood that has only just begun shows in the newest handshakes, which a later round omits.
   if (stream == &streams_.own && !record_.has_named_entry() &&
@@ -177,10 +208,10 @@ void IncidentDriver::measure_victim(SampleStream* stream) {
 }
 
 void IncidentDriver::handle_measurement(SampleStream* stream, Measurement measurement) {
-  next_poll_time_ = loop_.now() + kPollInterval;
   sampling_deadline_ = TimePoint::min();
   // A poll asks only the probes that had traffic.
   has_reachable_probe_ = measurement.is_available || (stream == nullptr && has_reachable_probe_);
+  if (stream != nullptr && rounds_.get_round_count() == 0) sampling_end_time_ = loop_.now();
   if (stream != nullptr) stream->unsent_samples = std::exchange(measurement.samples, {});
   if (auto profile = std::exchange(measurement.profile, std::nullopt);
       profile && stream == &streams_.own) {
@@ -188,6 +219,8 @@ void IncidentDriver::handle_measurement(SampleStream* stream, Measurement measur
   }
   scheduler_.record_measurement(stream, measurement, get_sought_pps());
   victim_ = std::move(measurement);
+  scheduler_.advance_time();
+  next_poll_time_ = loop_.now() + get_poll_interval();
   resume_steps();
 }
 
@@ -246,13 +279,17 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
           ? EarlierFlood::kMayLast
           : signatures_.get_earlier_flood(stream, !scheduler_.get_history().is_empty(),
                                           loop_.now());
+  std::vector<TrafficGroup> previous_groups = stream.groups;
   bool is_useful = stream.update_groups(samples, filter, profile_.normal, limited, earlier_flood);
   if (&stream == &streams_.history)
     is_useful |= stream.adopt_surplus(samples, streams_.own, earlier_flood != EarlierFlood::kNone);
   // An idle link reports its count only for samples of a time at which it had traffic.
   is_useful |= !leases_.get_expired_leases().empty();
-  log_groups(settings_, stream, samples, is_useful, loop_.now());
-  if (!is_useful) return schedule_step(loop_.now());
+  const auto skip_round = [&] {
+    log_groups(settings_, stream, samples, false, loop_.now());
+    schedule_step(loop_.now());
+  };
+  if (!is_useful) return skip_round();
   std::vector<TrafficRate> group_rates;
   if (&stream == &streams_.own) {
     update_service_capacities(batch, stream.groups, profile_, capacity_.services);
@@ -260,11 +297,22 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
     enable_rate_tests(capacity_, settings_.verdict_policy, group_rates, stream.groups);
   }
   signatures_.record_groups(stream, samples, profile_.normal, limited, flood_time_);
+  if (scheduler_.skip_round(stream, samples)) {
+    skip_round();
+    stream.groups = std::move(previous_groups);  // The members count these.
+    return;
+  }
+  log_groups(settings_, stream, samples, true, loop_.now());
   // A failed measurement does not undo what the recent ones showed.
   if (samples.duration == 0s && scheduler_.has_requested_profile() &&
       (has_reachable_probe_ || scheduler_.get_measurement_time() > loop_.now() - kEvidenceWindow))
     stream.adopt_rate_tests(streams_.own, victim_.is_complete);
   RoundRequest request = build_request(scheduler_.has_priority(stream));
+  // A known reentry would pass for an ingress again until its upstream members have answered.
+  request.has_preliminary_outcome =
+      &stream == &streams_.own && scheduler_.has_priority(stream) &&
+      std::ranges::none_of(stream.found.entries, &ConfirmedEntry::has_reentries) &&
+      scheduler_.get_hiding_links().empty();
   if (&stream == &streams_.own && may_send_limit_request()) {
     request.limit_request = build_query_order(samples, stream.groups, group_rates, get_figures(),
                                               capacity_, settings_.verdict_policy);
@@ -317,20 +365,29 @@ RoundRequest IncidentDriver::build_request(bool has_priority) const {
 void IncidentDriver::record_round_start(SampleStream& stream) {
   latest_stream_ = &stream;
   scheduler_.record_round_start(stream);
+  // Polls and renewals go on, however long the round takes.
+  schedule_step(loop_.now() + kPollInterval);
+  if (!is_impaired_) callbacks_.on_findings();
 }
 
 void IncidentDriver::handle_round_outcome(SampleStream& stream, const RoundOutcome& outcome) {
   record_reports(outcome);
   lease_controller_.set_min_order_timeout(rounds_.get_pacer().get_min_timeout());
   // A second driver would add to the congestion that makes probes and members time out.
-  is_impaired_ = !rounds_.get_pacer().is_congested() &&
-                 ((has_probes_ && !has_reachable_probe_) || !rounds_.has_reached_majority());
+  is_impaired_ = outcome.is_preliminary ? is_impaired_.value_or(false)
+                                        : !rounds_.get_pacer().is_congested() &&
+                                              ((has_probes_ && !has_reachable_probe_) ||
+                                               !rounds_.has_reached_majority());
   if (outcome.result->get_sample_count() > 0 && !outcome.reports.empty()) {
     stream.window.add_round(outcome.result);
   }
   stream.update_entries();
-  const bool has_new_name = reconcile_limits(&stream);
-  scheduler_.record_round_outcome(stream, outcome, has_new_name);
+  bool has_new_name = reconcile_limits(&stream);
+  if (!outcome.is_update) {
+    has_new_name |= has_preliminary_name_;
+    has_preliminary_name_ = has_new_name && outcome.is_preliminary;
+  }
+  if (!outcome.is_preliminary) scheduler_.record_round_outcome(stream, outcome, has_new_name);
   record_.record_path(stream);
   record_.record_rates(stream, outcome, make_count_finder(),
                        {.pps = get_figures().flood_pps,
@@ -338,13 +395,17 @@ void IncidentDriver::handle_round_outcome(SampleStream& stream, const RoundOutco
                         .has_new_name = has_new_name,
                         .is_fully_sampled = victim_.is_complete});
   callbacks_.on_findings();
-  if (outcome.is_update) return;
-  schedule_step(loop_.now());
+  if (outcome.is_update || outcome.is_preliminary) return;
+  resume_steps();
   if (rounds_.get_round_count() == 1 && outcome.query_time == outcome.start_time) {
-    spdlog::info("incident {}: first round of {} samples: answers took {} ms and evaluation {} ms",
-                 settings_.id, outcome.result->get_sample_count(),
-                 to_milliseconds(outcome.end_time - outcome.start_time),
-                 to_milliseconds(loop_.now() - outcome.end_time));
+    spdlog::info(
+        "incident {}: first round of {} samples: sampling took {:.1f} ms, labelling {:.1f} ms, "
+        "answers {} ms and evaluation {} ms",
+        settings_.id, outcome.result->get_sample_count(),
+        1e3 * to_seconds(sampling_end_time_ - start_time_),
+        1e3 * to_seconds(outcome.start_time - sampling_end_time_),
+        to_milliseconds(outcome.end_time - outcome.start_time),
+        to_milliseconds(loop_.now() - outcome.end_time));
   }
 }
 

@@ -25,6 +25,8 @@ struct DriverCallbacks {
   std::function<void()> on_findings;
   // While true, leases are renewed but no new one is ordered.
   std::function<bool()> may_lack_close = [] { return false; };
+  // True while a driver of this manager awaits the outcome of its first round.
+  std::function<bool()> has_pending_first_round = [] { return false; };
 };
 
 class IncidentDriver {
@@ -52,7 +54,7 @@ class IncidentDriver {
   const LeaseSet& get_leases() const { return leases_; }
   const AggregateScope& get_aggregate_scope() const { return aggregate_scope_; }
   wire::IncidentFindings get_findings() const;
-  const std::vector<UnreachedMember>& get_unreached() const { return rounds_.get_unreached(); }
+  const std::vector<UnreachedMember>& get_unreached() const { return rounds_.get_uncovered(); }
   // Absent until the first round. True if this replica reaches no probe or a minority of members.
   std::optional<bool> is_impaired() const { return is_impaired_; }
   // False if the member has probes, and neither they nor another member answered the last time.
@@ -64,6 +66,8 @@ class IncidentDriver {
   void schedule_step(TimePoint time);
   void resume_steps();
   void run_step();
+  Duration get_poll_interval() const;
+  bool yields_to_first_rounds(const SampleStream& stream);
   void poll_victim();
   void advance_stream(SampleStream& stream);
 
@@ -118,7 +122,8 @@ class IncidentDriver {
   EntryRecord record_;
   FlowLinkRecord flow_record_;
   Overload overload_;
-  bool has_harmful_rule_ = false;  // The latest plan has withheld one.
+  bool has_preliminary_name_ = false;  // The outstanding round has named an entry.
+  bool has_harmful_rule_ = false;      // The latest plan has withheld one.
 
   // When to send what.
   const ObservationSet observations_{settings_, streams_, victim_, leases_};
@@ -126,10 +131,13 @@ class IncidentDriver {
   SignatureMemory signatures_{observations_, start_time_};
   SampleStream* latest_stream_ = &streams_.own;
   TimePoint link_sample_time_ = start_time_;
+  TimePoint sampling_end_time_ = start_time_;  // For the first round.
   TimePoint next_poll_time_;
   TimePoint sampling_deadline_ = TimePoint::min();
   bool is_awaiting_reply_ = false;
   Timer step_timer_;
+  TimePoint plan_time_ = TimePoint::min();  // Of the latest plan. The minimum if it is outdated.
+  std::optional<TimePoint> yield_time_;     // Since when a due round waits for first rounds.
   bool is_plan_scheduled_ = false;
   Timer plan_timer_;
 

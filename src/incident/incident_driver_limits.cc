@@ -40,8 +40,8 @@ wire::IncidentFindings IncidentDriver::get_findings() const {
                            }));
   }
   const FloodFigures figures = get_figures();
-  const bool has_local_gap =
-      std::ranges::count(get_unreached(), environment_.local_asn, &UnreachedMember::asn) > 0;
+  const bool has_local_gap = std::ranges::count(rounds_.get_unreached(), environment_.local_asn,
+                                                &UnreachedMember::asn) > 0;
   add_current_rates({settings_.filter, counts_, leases_, streams_.own, victim_, has_local_gap,
                      figures.flood_pps, now},
                     findings);
@@ -101,8 +101,7 @@ void IncidentDriver::handle_flow_evidence() {
 }
 
 void IncidentDriver::handle_order_outcome() {
-  reconcile_limits();
-  callbacks_.on_findings();
+  schedule_plan();
 }
 
 void IncidentDriver::record_reports(const RoundOutcome& outcome) {
@@ -150,6 +149,7 @@ double IncidentDriver::get_sought_pps() const {
 // Returns true if an entry is newly named.
 bool IncidentDriver::reconcile_limits(const SampleStream* logged_stream) {
   const TimePoint now = loop_.now();
+  plan_time_ = now;
   lease_controller_.expire_leases();
   for (SampleStream* stream : streams_.all) {
     if (stream->window.remove_rounds_before(now - kRetentionWindow)) stream->update_entries();

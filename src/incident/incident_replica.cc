@@ -5,6 +5,7 @@
 #include "common/fault_counter.h"
 #include "incident/findings/driver_report.h"
 #include "incident/findings/merged_findings.h"
+#include "trace/surveying_requester.h"
 
 namespace bifrost {
 namespace {
@@ -89,9 +90,17 @@ void IncidentReplica::update_role(IncidentSettings settings, bool takes_preceden
   } else if (takes_precedence || is_takeover_due()) {
     start_driving(std::move(settings));
   } else if (!has_completed_round_ && now - creation_time_ < kFirstReportTimeout &&
-             (has_healthy_remote_driver() || !expected_driver_name_.empty())) {
+             (has_healthy_remote_driver() || !expected_driver_name_.empty()) &&
+             !has_sent_costly_round()) {
     ping_driver(std::move(settings));
   }
+}
+
+// The query places its limits without its driver. In a large alliance, a missed ping after that
+// shows a burst more often than a failure, and a takeover would repeat the round.
+bool IncidentReplica::has_sent_costly_round() const {
+  return report_.findings().round_count() > 0 &&
+         environment_.roster.get()->get_members().size() >= kMinSurveyMemberCount;
 }
 
 void IncidentReplica::ping_driver(IncidentSettings settings) {
@@ -102,7 +111,7 @@ void IncidentReplica::ping_driver(IncidentSettings settings) {
                                                         settings = std::move(settings)] {
     // After a stall of this process, the reply may be waiting in its socket.
     has_driver_missed_ping_ =
-        loop_.now() - due_time < kDriverPingInterval &&
+        loop_.now() - due_time < kDriverPingInterval && !has_sent_costly_round() &&
         replicas_.has_missed_ping(name, scale_threshold(kDriverPingMargin, kPingMarginPerMember));
     update_role(settings, has_driver_missed_ping_ && !expected_driver_name_.empty());
   });

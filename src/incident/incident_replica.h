@@ -80,6 +80,7 @@ class IncidentReplica {
   bool is_driver_responsive() const;
   bool has_healthy_remote_driver() const;
   bool is_takeover_due();
+  bool has_sent_costly_round() const;
   void ping_driver(IncidentSettings settings);
   void discard_stale_driver();
   void start_driving(IncidentSettings settings);

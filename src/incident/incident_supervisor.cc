@@ -338,6 +338,11 @@ DriverCallbacks IncidentSupervisor::build_callbacks(const std::string& id) {
   callbacks.may_lack_close = [this] {
     return loop_.now() < reconnection_deadline_ && log_.get_state() != HistoryState::kCurrent;
   };
+  callbacks.has_pending_first_round = [this] {
+    return std::ranges::any_of(replicas_ | std::views::values, [](const auto& replica) {
+      return replica->get_driver() != nullptr && !replica->get_driver()->is_impaired().has_value();
+    });
+  };
   return callbacks;
 }
 

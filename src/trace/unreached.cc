@@ -32,6 +32,7 @@ LinkGap make_link_gap(LinkId link, Direction direction, const wire::Gap& gap, Wa
 }
 
 std::string UnreachedMember::get_reason() const {
+  if (is_pending) return "pending";
   if (failure) return to_string(failure->reason);
   const auto count_gaps = [&](wire::GapReason reason) {
     return std::ranges::count(gaps, reason, &LinkGap::reason);

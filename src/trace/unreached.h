@@ -31,9 +31,10 @@ struct UnreachedMember {
   std::optional<MemberFailure> failure;  // Absent: the member answered, and its matches count.
   std::vector<LinkGap> gaps;             // One per link, direction and reason.
   bool is_delayed = false;  // A slow path has extended its search beyond the retention window.
+  bool is_pending = false;  // Its answer is not overdue yet. `failure` is a timeout.
 
   bool is_partial() const { return !failure; }
-  // The name of the FailureReason ("timeout", "unreachable", "busy", ...). For a partial answer:
+  // "pending", or the name of the FailureReason ("timeout", "busy", ...). For a partial answer:
   // "probe_down", "busy", "coverage_gap", "delayed" or "expired", the first that applies.
   std::string get_reason() const;
 };

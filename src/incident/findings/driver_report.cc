@@ -5,6 +5,7 @@ namespace bifrost {
 wire::DriverReport::Unreached encode_unreached(const UnreachedMember& member) {
   wire::DriverReport::Unreached message;
   message.set_asn(member.asn.value);
+  message.set_is_pending(member.is_pending);
   if (member.failure) {
     message.mutable_failure()->set_reason(member.failure->reason);
     message.mutable_failure()->set_retry_after_ms(to_milliseconds(member.failure->retry_after));
@@ -40,6 +41,7 @@ std::vector<UnreachedMember> decode_unreached(
   for (const wire::DriverReport::Unreached& message : messages) {
     UnreachedMember& member = members.emplace_back(Asn{message.asn()});
     if (message.has_failure()) {
+      member.is_pending = message.is_pending();
       member.failure = {member.asn, message.failure().reason(),
                         std::chrono::milliseconds(message.failure().retry_after_ms()),
                         message.detail()};

@@ -278,6 +278,10 @@ void EntryRecord::record_path(const SampleStream& stream) {
 
 void EntryRecord::record_rates(const SampleStream& stream, const RoundOutcome& outcome,
                                const CountFinder& find_count, const FloodState& flood) {
+  if (!outcome.is_update) {
+    if (settled_rates_) rates_ = *std::exchange(settled_rates_, std::nullopt);
+    if (outcome.is_preliminary) settled_rates_ = rates_;
+  }
   add_hidden_rates(find_count);
   record_peers(find_count);
   if (has_named_entry()) first_name_time_ = std::min(first_name_time_, outcome.start_time);

@@ -45,6 +45,8 @@ class EntryRecord {
   LimitStates limit_states_;                // Of the latest plan, like the next.
   Proposals proposals_;
   EntryRates rates_;
+  // `rates_` without the latest preliminary outcome, which the round's next one replaces.
+  std::optional<EntryRates> settled_rates_;
   std::map<DirectedLink, Peers> peers_;           // Of named entries.
   TimePoint first_name_time_ = TimePoint::max();  // The start of that round.
   std::map<DirectedLink, wire::IncidentFindings::PathLink> path_;

@@ -69,7 +69,7 @@ double get_total_pps(const Findings& findings) {
 }
 
 // Moves the entries of `findings` to `entries`.
-void take_entries(Findings& findings, double UnitedEntry::* rate,
+void take_entries(Findings& findings, double UnitedEntry::*rate,
                   std::map<DirectedLink, UnitedEntry>& entries) {
   for (size_t index = 0; index < kEntryLists.size(); ++index) {
     auto& list = *(findings.*kEntryLists[index])();
@@ -222,6 +222,19 @@ class SharedDropCounter {
   std::vector<std::pair<LimitKey, double>> drops_;  // The pps that no later rule shares.
 };
 
+// A failure or a gap says more than that another target's answer is pending.
+void add_unreached_members(std::span<const UnreachedMember> added,
+                           std::vector<UnreachedMember>& members) {
+  if (added.empty()) return;
+  std::map<Asn, size_t> indexes;
+  for (size_t index = 0; index < members.size(); ++index) indexes[members[index].asn] = index;
+  for (const UnreachedMember& member : added) {
+    const auto [index, is_new] = indexes.try_emplace(member.asn, members.size());
+    if (is_new) members.push_back(member);
+    if (members[index->second].is_pending) members[index->second] = member;
+  }
+}
+
 }  // namespace
 
 bool has_named_entry(const wire::IncidentFindings& findings) {
@@ -302,11 +315,7 @@ void merge_target_views(std::span<TargetView> parts, bool is_primary_current, In
     findings.set_delivered_bps(findings.delivered_bps() + part.delivered_bps() - counted_bps);
     findings.set_delivered_pps(findings.delivered_pps() + part.delivered_pps() - counted_pps);
 
-    for (const UnreachedMember& member : part_view.unreached) {
-      if (std::ranges::count(view.unreached, member.asn, &UnreachedMember::asn) == 0) {
-        view.unreached.push_back(member);
-      }
-    }
+    add_unreached_members(part_view.unreached, view.unreached);
     if (view.driver_name.empty()) view.driver_name = part_view.driver_name;
     view.peak_rate = std::max(view.peak_rate, part_view.peak_rate);
     extend_rate_history(part_view.rate_history, view.rate_history);

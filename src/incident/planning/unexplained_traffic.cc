@@ -18,6 +18,8 @@ bool has_limit(const DesiredLimits& limits, const DirectedLink& link) {
   return limit != limits.end() && limit->first.link == link;
 }
 
+}  // namespace
+
 double get_suspect_pps(const LinkTraffic& traffic, const TrafficGroup& group) {
   const uint32_t labelled_count = traffic.complete_count + traffic.incomplete_count;
   if (group.is_signature) return traffic.delivered_pps;
@@ -26,8 +28,6 @@ double get_suspect_pps(const LinkTraffic& traffic, const TrafficGroup& group) {
              ? 0
              : traffic.delivered_pps;
 }
-
-}  // namespace
 
 double measure_unexplained_traffic(const PlanInput& input, const Verdicts& verdicts,
                                    const DesiredLimits& limits) {

@@ -1,6 +1,7 @@
 #include "incident/sampling/query_round.h"
 
 #include "common/fault_counter.h"
+#include "trace/match_forwarder.h"
 #include "trace/surveying_requester.h"
 
 namespace bifrost {
@@ -15,6 +16,8 @@ constexpr Duration kMinOverdueDelay = 1s;
 constexpr Duration kMaxHopRoundTrip = 500ms;
 // Answers that arrive after an evaluation are collected for up to this long.
 constexpr Duration kMaxUpdateDelay = 500ms;
+// After this silence, the paths that are complete do not wait for the others.
+constexpr Duration kMinPathSilence = 300ms;
 
 // A status query has no samples, and asks for none.
 bool is_sampling_round(const RoundRequest& request) {
@@ -57,6 +60,7 @@ class QueryRound {
     outcome_.start_time = outcome_.last_answer_time = outcome_.query_time;
     outcome_.has_headers = is_sampling_round(request);
     for (const Asn asn : request.silent_members) awaited_members_.erase(asn);
+    if (request.has_preliminary_outcome) path_members_ = {outcome_.result->get_origin()};
     if (request.resumed_round) resume_round(*request.resumed_round);
     if (!request.is_alliance_wide && !awaited_members_.empty()) schedule_first_outcome();
   }
@@ -66,6 +70,7 @@ class QueryRound {
   void handle_answer(Asn responder, wire::QueryAnswer answer) {
     pending_members_.erase(responder);
     has_remote_answer_ |= responder != outcome_.result->get_origin();
+    follow_paths(responder, answer);
     answers_.emplace_back(responder, std::move(answer));
     outcome_.last_answer_time = loop_.now();
     count_response(get_elapsed_time() > usual_timeout_ / 2);
@@ -77,6 +82,7 @@ class QueryRound {
 
   void handle_missing_route(Asn asn) {
     unroutable_members_.insert(asn);
+    if (path_members_ && path_members_->erase(asn) > 0) schedule_preliminary_outcome();
     stop_awaiting(asn);
   }
 
@@ -121,6 +127,42 @@ class QueryRound {
         .or_else([&](const Error&) { result.remove_answer(responder); });
   }
 
+  void follow_paths(Asn responder, const wire::QueryAnswer& answer) {
+    if (!path_members_) return;
+    const bool was_awaited = path_members_->erase(responder) > 0;
+    const auto await_member = [&](Asn asn) {
+      if (awaited_members_.contains(asn)) path_members_->insert(asn);
+    };
+    bool has_matches = false;
+    for (const wire::LinkResult& link : answer.links()) {
+      if (leads_to_source(link, outcome_.result->get_sample_count()))
+        await_member(Asn{link.peer_asn()});
+      has_matches |= std::ranges::any_of(
+          link.results(), [](const auto& result) { return !result.matches().empty(); });
+    }
+    has_new_matches_ |= has_matches;
+    if (!was_awaited && !has_matches) return;
+    for (const uint32_t asn : answer.unprobed_peer_asns()) await_member(Asn{asn});
+    schedule_preliminary_outcome();
+  }
+
+  // There are at most two: one when the paths stall, and one when they are complete.
+  void schedule_preliminary_outcome() {
+    preliminary_timer_.cancel();
+    if (!has_new_matches_ || (outcome_.is_preliminary && !path_members_->empty())) return;
+    // Without a survey, the other answers follow shortly, and one evaluation serves all.
+    const Duration elapsed = get_elapsed_time();
+    const Duration delay = !path_members_->empty() ? std::max(kMinPathSilence, elapsed)
+                           : member_count_ < kMinSurveyMemberCount ? elapsed / 2
+                                                                   : 0s;
+    preliminary_timer_ = loop_.schedule(delay, [this] {
+      if (awaited_members_.empty()) return;
+      if (path_members_->empty()) path_members_.reset();
+      has_new_matches_ = false;
+      deliver_outcome(true);
+    });
+  }
+
   // One slow member does not make the alliance slow.
   void count_response(bool is_late) {
     ++response_count_;
@@ -158,10 +200,16 @@ class QueryRound {
     timer_ = loop_.schedule(delay, [this] { deliver_outcome(); });
   }
 
-  void deliver_outcome() {
+  void deliver_outcome(bool is_preliminary = false) {
+    outcome_.is_preliminary = is_preliminary;
+    outcome_.result->set_preliminary(is_preliminary);
+    if (!is_preliminary) {
+      path_members_.reset();
+      preliminary_timer_.cancel();
+    }
     outcome_.end_time = loop_.now();
     // In a burst, the members on the flood's paths answer long before the survey reaches the rest.
-    outcome_.is_slow |= !outcome_.is_final && has_remote_answer_ &&
+    outcome_.is_slow |= !outcome_.is_final && !is_preliminary && has_remote_answer_ &&
                         member_count_ >= kMinSurveyMemberCount &&
                         awaited_members_.size() > member_count_ / 2;
     outcome_.reports.clear();
@@ -183,8 +231,10 @@ class QueryRound {
     UnreachedTracker tracker = tracker_;
     for (const Asn asn : pending_members_) tracker.add_failures({{.asn = asn}});
     outcome_.unreached = tracker.get_members();
+    for (UnreachedMember& member : outcome_.unreached)
+      member.is_pending = is_preliminary && awaited_members_.contains(member.asn);
     on_outcome_(outcome_);
-    outcome_.is_update = true;
+    outcome_.is_update = !is_preliminary;
   }
 
   EventLoop& loop_;
@@ -196,6 +246,9 @@ class QueryRound {
   std::set<Asn> pending_members_;
   std::set<Asn> awaited_members_;
   std::set<Asn> unroutable_members_;
+  // The awaited members from which samples came. Absent if no preliminary outcome can follow.
+  std::optional<std::set<Asn>> path_members_;
+  bool has_new_matches_ = false;  // Since the latest outcome.
   bool has_remote_answer_ = false;
   size_t response_count_ = 0;
   size_t late_response_count_ = 0;
@@ -205,6 +258,7 @@ class QueryRound {
   std::vector<std::pair<Asn, wire::QueryAnswer>> answers_;  // Not yet part of an outcome.
   UnreachedTracker tracker_;
   Timer timer_;
+  Timer preliminary_timer_;
 };
 
 }  // namespace

@@ -1,7 +1,9 @@
 // Sends one query of an incident and decides when its answers may be evaluated.
 //
-// Until the answers from upstream arrive, a reentry looks like an ingress. So a round is evaluated
-// when it is complete or its answers have stopped arriving, and again after each later answer.
+// A round is evaluated when it is complete or its answers have stopped arriving, and again after
+// each later answer. A round may also have a preliminary outcome once the members on its samples'
+// paths have answered: a match on an edge link is evidence that no other answer can refute. A later
+// answer can only show that the entry is a reentry. See journal/early-naming.md.
 #pragma once
 
 #include <functional>
@@ -32,7 +34,9 @@ struct RoundOutcome {
   std::set<Asn> late_members;
   // A quarter of the responses were late or busy. A dead member does not respond at all.
   bool is_slow = false;
-  bool is_update = false;  // The query has had an outcome before.
+  // A regular outcome follows. Until then, the members that are awaited are pending in `unreached`.
+  bool is_preliminary = false;
+  bool is_update = false;  // The query has had a regular outcome before.
   bool is_final = false;   // The query has no further outcome.
 };
 
@@ -43,8 +47,9 @@ struct RoundRequest {
   std::optional<wire::LimitRequest> limit_request;
   std::set<Asn> members;
   bool is_alliance_wide = false;  // `members` is the whole roster.
-  std::set<Asn> silent_members;   // Not waited for.
-  Duration min_timeout{};         // Extends the usual timeout, and the waits in proportion.
+  bool has_preliminary_outcome = false;
+  std::set<Asn> silent_members;  // Not waited for.
+  Duration min_timeout{};        // Extends the usual timeout, and the waits in proportion.
   // The final outcome of the round that this query resumes; `members` are its late members.
   std::optional<RoundOutcome> resumed_round;
 };

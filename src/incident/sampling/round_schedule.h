@@ -10,6 +10,9 @@
 
 namespace bifrost {
 
+// The longest time between two rounds of the victim's samples. Their watches keep the ceilings of
+// all members' links from learning the flood.
+inline constexpr Duration kAuditInterval = 30s;
 inline constexpr double kRoundBackoffFactor = 1.5;
 // A probe collects link samples only from the first request on, so their evidence grows with time.
 inline constexpr double kLinkRoundBackoffFactor = 1.25;
@@ -21,7 +24,13 @@ class RoundSchedule {
 
   // `is_urgent`: flood reaches the victim, or an order lacks evidence.
   TimePoint get_due_time(bool is_urgent, size_t member_count) const;
-  size_t get_sample_count(bool is_urgent) const;
+  // Returns when the victim next checks its samples by itself. Absent if the next round is the
+  // first, is requested or follows a new name.
+  std::optional<TimePoint> get_check_time() const;
+  // False if there is no check time, or the audit is due.
+  bool may_skip_round(TimePoint now) const;
+  // `min_entry_fraction` is the part of the victim's traffic that the smallest sought entry has.
+  size_t get_sample_count(bool is_urgent, double min_entry_fraction = 0) const;
 
   // True for the first rounds after the start or after reset_backoff().
   bool expects_progress() const;
@@ -33,6 +42,7 @@ class RoundSchedule {
   // the new limits pass and the handshakes that were still open.
   void record_new_name(TimePoint time) { name_time_ = time; }
   void record_round(TimePoint start_time);
+  void record_skipped_round(TimePoint time) { skip_time_ = time; }
   // Call when a round named an entry or the flood at the victim grew.
   void reset_backoff() { backoff_exponent_ = 0; }
   // Makes one round due now.
@@ -41,6 +51,7 @@ class RoundSchedule {
  private:
   std::optional<TimePoint> last_round_time_;
   std::optional<TimePoint> name_time_;
+  TimePoint skip_time_ = TimePoint::min();
   TimePoint min_due_time_ = TimePoint::min();
   double backoff_factor_ = kRoundBackoffFactor;
   int backoff_exponent_ = 0;

@@ -22,11 +22,19 @@ std::set<LinkId> find_down_probes(const UnreachedMember& member) {
   return links;
 }
 
+bool has_outage(const UnreachedMember& member) {
+  return is_manager_down(member) || !find_down_probes(member).empty();
+}
+
 }  // namespace
 
 void RoundSender::inherit_state(const wire::IncidentFindings& findings,
                                 std::vector<UnreachedMember> unreached) {
+  if (std::ranges::any_of(unreached, &UnreachedMember::is_pending))
+    preliminary_unreached_ = unreached;
+  std::erase_if(unreached, [](const UnreachedMember& member) { return member.is_pending; });
   unreached_ = std::move(unreached);
+  for (const UnreachedMember& member : unreached_) earlier_failed_members_.insert(member.asn);
   round_count_ = findings.round_count();
   sample_count_ = findings.used_sample_count();
 }
@@ -65,8 +73,7 @@ void RoundSender::send_status_query(RoundRequest request, OutcomeHandler on_outc
 void RoundSender::add_members_with_outage(std::set<Asn>& members) {
   std::vector<Asn> candidates;
   for (const UnreachedMember& member : unreached_) {
-    const bool has_outage = is_manager_down(member) || !find_down_probes(member).empty();
-    if (has_outage && !members.contains(member.asn)) candidates.push_back(member.asn);
+    if (has_outage(member) && !members.contains(member.asn)) candidates.push_back(member.asn);
   }
   for (size_t count = std::min(candidates.size(), kMaxOutagesPerStatusQuery); count > 0; --count) {
     members.insert(candidates[next_outage_index_++ % candidates.size()]);
@@ -77,6 +84,9 @@ void RoundSender::record_recoveries(const RoundOutcome& outcome) {
   if (outcome.start_time < latest_round_time_) return;
   for (const UnreachedMember& previous : unreached_) {
     if (!outcome.reports.contains(previous.asn)) continue;
+    // A member that has only been late has missed no samples.
+    if (outcome.start_time == latest_round_time_ && !earlier_failed_members_.contains(previous.asn))
+      continue;
     const auto current = std::ranges::find(outcome.unreached, previous.asn, &UnreachedMember::asn);
     const std::set<LinkId> down_probes =
         current == outcome.unreached.end() ? std::set<LinkId>() : find_down_probes(*current);
@@ -85,6 +95,10 @@ void RoundSender::record_recoveries(const RoundOutcome& outcome) {
       has_new_recovery_ |= recovered_members_.insert(previous.asn).second;
     }
   }
+}
+
+bool RoundSender::has_only_outages() const {
+  return std::ranges::all_of(unreached_, has_outage);
 }
 
 bool RoundSender::has_late_answer(Asn asn) const {
@@ -104,6 +118,7 @@ bool RoundSender::has_reached_majority() const {
 
 void RoundSender::send_round_query(RoundRequest request, std::shared_ptr<RoundResult> result,
                                    OutcomeHandler on_outcome) {
+  is_round_outstanding_ = true;
   send_query(std::move(request), std::move(result),
              [this, on_outcome = std::move(on_outcome)](const RoundOutcome& outcome) {
                record_outcome(outcome);
@@ -130,18 +145,34 @@ void RoundSender::send_query(RoundRequest request, std::shared_ptr<RoundResult> 
       }));
 }
 
+bool RoundSender::has_recovered_responder(const RoundOutcome& outcome) const {
+  return std::ranges::any_of(recovered_members_,
+                             [&](Asn asn) { return outcome.reports.contains(asn); });
+}
+
 void RoundSender::record_outcome(const RoundOutcome& outcome) {
+  if (outcome.is_preliminary) {
+    preliminary_unreached_ = outcome.unreached;
+    has_traced_recovery_ |= has_recovered_responder(outcome);
+    return;
+  }
+  if (!outcome.is_update) {
+    is_round_outstanding_ = false;
+    preliminary_unreached_.reset();
+  }
   pacer_.record_outcome(outcome);
   // Unless the next round awaits such a member, its answers stay one round behind.
   for (const UnreachedMember& member : unreached_) {
     if (outcome.reports.contains(member.asn)) late_answer_times_[member.asn] = loop_.now();
   }
   if (outcome.start_time < latest_round_time_) return;
-  latest_round_time_ = outcome.start_time;
+  if (std::exchange(latest_round_time_, outcome.start_time) < outcome.start_time) {
+    earlier_failed_members_.clear();
+    for (const UnreachedMember& member : unreached_) earlier_failed_members_.insert(member.asn);
+  }
   is_round_final_ = outcome.is_final;
   unreached_ = outcome.unreached;
-  has_traced_recovery_ |= std::ranges::any_of(
-      recovered_members_, [&](Asn asn) { return outcome.reports.contains(asn); });
+  has_traced_recovery_ |= has_recovered_responder(outcome);
   recovered_members_.clear();
   answer_count_ = outcome.result->get_members().size();
 }

@@ -37,8 +37,18 @@ class RoundSender {
   uint64_t get_round_count() const { return round_count_; }
   uint64_t get_sample_count() const { return sample_count_; }
 
-  // These describe the latest round.
+  // True from the start of a round to its first regular outcome.
+  bool is_round_outstanding() const { return is_round_outstanding_; }
+  // The members that the findings do not cover (P1): get_unreached(), or those of a later
+  // preliminary outcome.
+  const std::vector<UnreachedMember>& get_uncovered() const {
+    return preliminary_unreached_ ? *preliminary_unreached_ : unreached_;
+  }
+
+  // These describe the latest round with a regular outcome.
   const std::vector<UnreachedMember>& get_unreached() const { return unreached_; }
+  // True if each unreached member has an outage, whose end a status query shows.
+  bool has_only_outages() const;
   bool has_remote_answer() const { return answer_count_ > 1; }
   bool has_reached_majority() const;
 
@@ -51,6 +61,7 @@ class RoundSender {
   void send_query(RoundRequest request, std::shared_ptr<RoundResult> result,
                   OutcomeHandler on_outcome);
   void record_recoveries(const RoundOutcome& outcome);
+  bool has_recovered_responder(const RoundOutcome& outcome) const;
   void record_outcome(const RoundOutcome& outcome);
 
   EventLoop& loop_;
@@ -59,6 +70,9 @@ class RoundSender {
   Asn local_asn_;
   RoundPacer pacer_{loop_};
   std::vector<UnreachedMember> unreached_;
+  std::optional<std::vector<UnreachedMember>> preliminary_unreached_;
+  std::set<Asn> earlier_failed_members_;  // Those that the round before the latest one missed.
+  bool is_round_outstanding_ = false;
   std::set<Asn> recovered_members_;  // Among `unreached_`.
   // When each member last answered a round while it was among `unreached_`.
   std::map<Asn, TimePoint> late_answer_times_;

@@ -153,17 +153,15 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
 bool VictimMonitor::covers_history(const Survey& outbound) const {
   const Duration age = loop_.now() - start_time_;
   return failure_time_ < start_time_ && !had_inbound_surplus_ &&
-         std::ranges::all_of(
-             outbound.responses | std::views::values,
-             [&](const auto& response) {
-               return 1ms * response.rates().counted_ms() + kMaxUncountedDuration >= age;
-             });
+         std::ranges::all_of(outbound.responses | std::views::values, [&](const auto& response) {
+           return 1ms * response.rates().counted_ms() + kMaxUncountedDuration >= age;
+         });
 }
 
 // A SYN proxy or a filter inside the member hides a flood from the outbound probes. The check
 // delays no measurement, because any of the member's probes may be frozen.
 void VictimMonitor::finish_outbound_measurement(const Survey& outbound) {
-  if (!has_inbound_surplus_ && outbound.failure_count == 0 &&
+  if (request_.checks_inbound && !has_inbound_surplus_ && outbound.failure_count == 0 &&
       loop_.now() >= next_inbound_check_time_) {
     next_inbound_check_time_ = loop_.now() + kInboundCheckInterval;
     // A probe's rate may be a time slice old, so a falling rate must not count as a surplus.

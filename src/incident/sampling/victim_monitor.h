@@ -32,6 +32,8 @@ struct MeasurementRequest {
   // Those in force on own links. Their probes also see the packets that these drop.
   std::map<LinkId, std::vector<TrafficFilter>> inbound_rules;
   std::set<LinkId> limited_outbound_links;
+  // Also asks every inbound probe, at most once a second, for a flood that the member filters.
+  bool checks_inbound = true;
 };
 
 class VictimMonitor {

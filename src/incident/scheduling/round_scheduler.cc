@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "common/metrics.h"
 #include "common/protocol_limits.h"
 #include "incident/scheduling/hiding_links.h"
 #include "trace/surveying_requester.h"
@@ -10,7 +11,6 @@ namespace bifrost {
 namespace {
 
 constexpr Duration kMinEvaluationInterval = from_seconds(3600 / kMaxEvaluationsPerHour);
-constexpr uint64_t kMinDiscoveryRoundCount = 4;
 // Bound the rounds that erratic rates or a flapping member can cause.
 constexpr double kBackoffResetBurst = 3;
 constexpr double kBackoffResetsPerSecond = 1.0 / 10;
@@ -37,6 +37,11 @@ RoundScheduler::RoundScheduler(const DriverEnvironment& environment,
 void RoundScheduler::advance_time() {
   if (is_urgent()) urgent_time_ = loop_.now();
   history_.remove_expired(loop_.now());
+  // Without a name, the first rounds cover a flood that has only just begun.
+  is_steady_ = balance_.are_samples_explained() && !needs_samples() && !has_recent_recovery() &&
+               (has_named_entry_ || loop_.now() > start_time_ + kEvidenceWindow) &&
+               victim_.is_complete && rounds_.has_only_outages() &&
+               balance_.are_limits_steady(loop_.now());
 }
 
 bool RoundScheduler::has_recent_recovery() const {
@@ -65,11 +70,14 @@ bool RoundScheduler::may_lose_clients() const {
   });
 }
 
+bool RoundScheduler::needs_samples() const {
+  return leases_.lacks_evidence() || rise_time_ > loop_.now() - kEvidenceWindow;
+}
+
+// What the rules of small entries pass has too few samples to confirm them, and so looks
+// unexplained.
 bool RoundScheduler::is_urgent() const {
-  const bool may_have_unknown_leases =
-      rounds_.get_round_count() < kMinDiscoveryRoundCount && !rounds_.get_unreached().empty();
-  return !has_named_entry_ || has_unexplained_flood_ || may_have_unknown_leases ||
-         leases_.lacks_evidence() || rise_time_ > loop_.now() - kEvidenceWindow;
+  return !is_steady_ && (!has_named_entry_ || has_unexplained_flood_ || needs_samples());
 }
 
 bool RoundScheduler::is_urgent(const SampleStream& stream) const {
@@ -96,12 +104,17 @@ TimePoint RoundScheduler::get_due_time(const SampleStream& stream) const {
   switch (stream.source) {
     case SampleSource::kVictim:
       has_samples = !monitor_.is_measuring();
+      if (const auto time = stream.schedule.get_check_time(); time && has_samples && is_steady_)
+        return *time;
       break;
     case SampleSource::kOffered:
       // In a large alliance, a round right after the first would cost much and find the same.
       has_samples = has_samples && offered_samples_.get_size() > 0 &&
                     (get_member_count() < kMinSurveyMemberCount || is_urgent(stream) ||
                      loop_.now() >= start_time_ + kEvidenceWindow);
+      // They are from the same packets as the victim's own.
+      if (has_samples && is_steady_ && has_named_entry_ && !is_urgent(stream))
+        return stream.schedule.get_last_round_time() + kAuditInterval;
       break;
     case SampleSource::kHistory:
       return get_history_due_time();
@@ -114,6 +127,7 @@ TimePoint RoundScheduler::get_due_time(const SampleStream& stream) const {
 }
 
 TimePoint RoundScheduler::get_earliest_round_time() const {
+  if (rounds_.is_round_outstanding()) return TimePoint::max();
   return std::max(next_evaluation_time_, rounds_.get_pacer().get_earliest_round_time());
 }
 
@@ -128,7 +142,9 @@ std::set<Asn> RoundScheduler::get_status_members() const {
   for (const auto& [key, lease] : leases_.get_leases()) members.insert(key.link.asn);
   if (observations_.settings.scrubber) members.insert(environment_.local_asn);
   // A status query also shows when the member behind a boundary, or a victim's probe, recovers.
-  if ((has_unexplained_flood_ || !victim_.is_complete) && !rounds_.get_unreached().empty()) {
+  // Any member that has been down may also hold leases that this driver has not discovered.
+  if (!rounds_.get_unreached().empty() &&
+      (has_unexplained_flood_ || !victim_.is_complete || (members.empty() && !is_urgent()))) {
     members.insert(environment_.local_asn);
   }
   return members;
@@ -150,7 +166,13 @@ size_t RoundScheduler::get_sample_count(const SampleStream& stream) const {
       is_urgent() || (&stream == &streams_.own && may_lose_clients()) ||
       (&stream == &streams_.history &&
        (has_history_name_ || has_recent_recovery() || has_unlimited_failures()));
-  return stream.schedule.get_sample_count(is_thorough);
+  // Once limits have removed the large entries, fewer samples show the smallest of the remainder.
+  const bool seeks_remainder = &stream == &streams_.own && has_named_entry_ &&
+                               rise_time_ < sampling_time_ && victim_.is_complete &&
+                               !leases_.lacks_evidence() && !may_lose_clients();
+  return stream.schedule.get_sample_count(
+      is_thorough,
+      seeks_remainder ? balance_.get_min_entry_pps() / std::max(1.0, victim_.offered_pps) : 0);
 }
 
 void RoundScheduler::record_measurement(const SampleStream* stream, const Measurement& measurement,
@@ -164,8 +186,28 @@ void RoundScheduler::record_measurement(const SampleStream* stream, const Measur
       history_.add_range(std::max(previous_time - kHistoryStep, now - kMaxFloodSampleAge), now);
       urgent_time_ = now;
     }
+    if (stream == &streams_.own) {
+      // A pulse may have begun and ended while a slow round was outstanding.
+      const TimePoint sampled_time = now - kMaxSampledDuration;
+      if (std::exchange(sampling_time_, now) < rise_time_ && rise_time_ < sampled_time)
+        history_.add_range(rise_time_ - kMaxSampledDuration, sampled_time);
+    }
   }
   detect_rise(measurement, sought_pps);
+}
+
+bool RoundScheduler::skip_round(SampleStream& stream, const WeightedSamples& samples) {
+  if (&stream != &streams_.own) return false;
+  balance_.record_samples(samples);
+  if (!is_steady_ || !balance_.are_samples_explained() ||
+      !stream.schedule.may_skip_round(loop_.now())) {
+    return false;
+  }
+  static auto& counter = get_counter("incident_skipped_rounds_total",
+                                     "Rounds that the victim's own check of its samples replaced.");
+  counter.Increment();
+  stream.schedule.record_skipped_round(loop_.now());
+  return true;
 }
 
 // A new entry, a pulse or a changed signature shows first as a rise at the victim.
@@ -197,10 +239,10 @@ void RoundScheduler::record_round_start(SampleStream& stream) {
 
 void RoundScheduler::record_round_outcome(SampleStream& stream, const RoundOutcome& outcome,
                                           bool has_new_name) {
+  if (&stream == &streams_.own) balance_.record_round(outcome.start_time);
   if (has_new_name && &stream == &streams_.own) stream.schedule.record_new_name(loop_.now());
   has_history_name_ |= has_new_name && &stream == &streams_.history;
-  if (has_new_name && &stream == &streams_.own && !has_unexplained_flood_ &&
-      outcome.unreached.empty()) {
+  if (has_new_name && &stream == &streams_.own && !has_unexplained_flood_) {
     // Another round now would find the same entries, and delay other incidents' first rounds.
     stream.schedule.defer_rounds(outcome.start_time + kLimitSettlingTime);
   } else if (has_new_name) {

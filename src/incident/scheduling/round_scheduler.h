@@ -1,12 +1,12 @@
 // Decides which stream's round is due, and how many samples it needs. Rounds are urgent while
-// something at the victim is unexplained.
+// something at the victim is unexplained, and are only an audit while the incident is steady.
 #pragma once
 
 #include "common/token_bucket.h"
 #include "incident/sampling/offered_sample_queue.h"
 #include "incident/sampling/round_sender.h"
 #include "incident/sampling/victim_monitor.h"
-#include "incident/scheduling/observation_set.h"
+#include "incident/scheduling/flood_balance.h"
 
 namespace bifrost {
 
@@ -30,6 +30,8 @@ class RoundScheduler {
   TimePoint get_due_time(const SampleStream& stream) const;
   // No stream's round may start earlier.
   TimePoint get_earliest_round_time() const;
+  // True while rules account for the victim's flood, and nothing changes. As of advance_time().
+  bool is_steady() const { return is_steady_; }
   TimePoint get_status_round_time() const;
   std::set<Asn> get_status_members() const;
   std::vector<DirectedLink> get_hiding_links() const;
@@ -43,6 +45,8 @@ class RoundScheduler {
   // `stream` is null for a poll. A rise of under `sought_pps` is ignored.
   void record_measurement(const SampleStream* stream, const Measurement& measurement,
                           double sought_pps);
+  // Call once the stream's groups describe `samples`. Returns true if they need no round.
+  bool skip_round(SampleStream& stream, const WeightedSamples& samples);
   void record_plan(bool has_named_entry, bool has_unexplained_flood);
   void record_round_start(SampleStream& stream);
   void record_status_round_start() { last_round_time_ = loop_.now(); }
@@ -55,6 +59,7 @@ class RoundScheduler {
   bool has_recent_recovery() const;
   bool has_unlimited_failures() const;
   bool may_lose_clients() const;
+  bool needs_samples() const;
   bool is_urgent() const;
   bool is_urgent(const SampleStream& stream) const;
   TimePoint get_history_due_time() const;
@@ -71,6 +76,8 @@ class RoundScheduler {
   const OfferedSampleQueue& offered_samples_;
   const TimePoint start_time_ = loop_.now();
 
+  FloodBalance balance_{observations_};
+  bool is_steady_ = false;
   bool has_named_entry_ = false;
   bool has_unexplained_flood_ = true;
   bool has_requested_profile_ = false;     // A probe has answered a measurement that asks for it.
@@ -82,7 +89,8 @@ class RoundScheduler {
   HistoryQueue history_{start_time_ - kMaxSampledDuration};
   bool has_history_name_ = false;  // A round of the history has named an entry.
   TimePoint measurement_time_ = start_time_;
-  TimePoint urgent_time_ = start_time_;  // Later samples are from known entries.
+  TimePoint sampling_time_ = start_time_;  // Of the victim's latest samples.
+  TimePoint urgent_time_ = start_time_;    // Later samples are from known entries.
   TimePoint next_evaluation_time_;
   TimePoint last_round_time_;
 };

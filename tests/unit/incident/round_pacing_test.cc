@@ -35,10 +35,12 @@ class RoundPacingTest : public testing::Test, public Requester, public MockProbe
     links = {{.id = {"victim"}, .kind = wire::LINK_KIND_CUSTOMER, .probe = Endpoint{}}};
   }
 
+  // The target is an aggregate, whose rounds go on although they find nothing.
   IncidentDriver& start_driver() {
+    const Prefix destination = parse_prefix("198.18.0.1").value();
     return drivers_.emplace_back(
         DriverEnvironment{loop_, *roster_, *this, *this, Asn{1}},
-        IncidentSettings{.id = "test", .filter = {parse_prefix("198.18.0.1").value()}},
+        IncidentSettings{.id = "test", .filter = {destination}, .hosts = {destination}},
         offered_samples_, DriverCallbacks{[] { return false; }, [] {}});
   }
 

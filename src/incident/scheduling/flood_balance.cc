@@ -1,0 +1,123 @@
+#include "incident/scheduling/flood_balance.h"
+
+#include <cmath>
+
+#include "common/protocol_limits.h"
+#include "incident/planning/limit_overlaps.h"
+#include "incident/planning/unexplained_traffic.h"
+
+namespace bifrost {
+namespace {
+
+// The smallest entry that must be found (L4) has this part of its vector's flood.
+constexpr double kMinEntryFraction = 0.01;
+// An entry can hide in the difference between a rule's rate and what arrives of it, so only this
+// part of the rates counts, and only up to `kMaxPassedFraction` of the flood.
+constexpr double kMinArrivingFraction = 0.8;
+constexpr double kMaxPassedFraction = 0.02;
+constexpr double kMaxCountChange = 0.25;
+constexpr double kCountDeviations = 4;
+// Clients alone do not exceed their rule's rates by this factor.
+constexpr double kMinFloodFactor = 4;
+
+struct VectorBalance {
+  double suspect_pps = 0;  // At the victim.
+  double limited_pps = 0;  // The counts of the rules in force.
+  double passed_pps = 0;   // The part of `limited_pps` that no class of those rules passes.
+};
+
+std::map<Vector, VectorBalance> balance_vectors(const WeightedSamples& samples,
+                                                std::span<const TrafficGroup> groups,
+                                                const LeaseSet& leases) {
+  const double pps_per_packet = get_pps_per_packet(std::array{&samples});
+  std::vector<LinkTraffic> totals(groups.size());
+  for (size_t index = 0; index < samples.samples.size(); ++index) {
+    const ObservedPacket packet = samples.get_packet(index, pps_per_packet);
+    if (const auto group = find_group(groups, packet))
+      totals[*group].add_sample(packet.handshake, packet.weight_pps, 0);
+  }
+  std::map<Vector, VectorBalance> balances;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    balances[groups[index].plain_filter.vector].suspect_pps +=
+        get_suspect_pps(totals[index], groups[index]);
+  }
+  for (const auto& [key, lease] : leases.get_leases()) {
+    if (!lease.is_in_force() || !lease.count) continue;
+    VectorBalance& balance = balances[key.rule.vector];
+    balance.limited_pps += lease.count->offered_pps;
+    balance.passed_pps += std::min(lease.count->offered_pps, lease.status->limit().rate_pps());
+  }
+  return balances;
+}
+
+}  // namespace
+
+void FloodBalance::record_round(TimePoint start_time) {
+  round_time_ = start_time;
+  round_counts_pps_.clear();
+  for (const auto& [key, lease] : observations_.leases.get_leases()) {
+    if (lease.count) round_counts_pps_[key] = lease.count->offered_pps;
+  }
+}
+
+void FloodBalance::record_samples(const WeightedSamples& samples) {
+  const SampleStream& stream = observations_.streams.own;
+  const Measurement& victim = observations_.victim;
+  max_victim_pps_ = std::max({max_victim_pps_, victim.peak_pps, victim.offered_pps});
+  are_samples_explained_ =
+      victim.is_complete && !samples.is_partial &&
+      std::ranges::all_of(stream.groups, [&](const TrafficGroup& group) {
+        return !group.is_signature ||
+               std::ranges::count(stream.found_groups, group.filter, &TrafficGroup::filter) > 0;
+      });
+  std::optional<double> min_entry_pps;
+  for (const VectorBalance& balance :
+       balance_vectors(samples, stream.groups, observations_.leases) | std::views::values) {
+    // The victim's own rate bounds the flood, so that no member's count can hide an entry.
+    const double flood_pps =
+        std::min(max_victim_pps_, std::max(balance.limited_pps, balance.suspect_pps));
+    const double entry_pps = std::max(2 * kMinFloodPps, kMinEntryFraction * flood_pps);
+    const double passed_pps = std::min(balance.passed_pps, kMaxPassedFraction * flood_pps);
+    if (balance.suspect_pps <= kMinArrivingFraction * passed_pps + entry_pps / 2) continue;
+    are_samples_explained_ = false;
+    min_entry_pps = std::min(min_entry_pps.value_or(entry_pps), entry_pps);
+  }
+  min_entry_pps_ = min_entry_pps.value_or(0);
+}
+
+// The count of any other rule may be its clients', which only traced handshakes can show.
+bool FloodBalance::is_kept_by_counts(const LeaseKey& key, const TrackedLease& lease,
+                                     TimePoint now) const {
+  const std::vector<TrafficGroup>& groups = observations_.streams.own.found_groups;
+  const auto group = std::ranges::find(groups, key.rule, &TrafficGroup::filter);
+  return (group != groups.end() && is_separable(*group)) ||
+         (lease.count->offered_pps > kMinFloodFactor * lease.get_total_pps() &&
+          lease.flood_time > now - kEvidenceWindow);
+}
+
+bool FloodBalance::are_limits_steady(TimePoint now) const {
+  // An aggregate and its hosts exchange their rules by what the samples show of each host.
+  const IncidentSettings& settings = observations_.settings;
+  if (!settings.hosts.empty() || !settings.members.is_whole_alliance() ||
+      !settings.aggregate_leases.empty()) {
+    return false;
+  }
+  const LeaseSet::Leases& leases = observations_.leases.get_leases();
+  return leases.size() == round_counts_pps_.size() &&
+         std::ranges::all_of(leases, [&](const auto& element) {
+           const auto& [key, lease] = element;
+           const auto earlier = round_counts_pps_.find(key);
+           if (earlier == round_counts_pps_.end() || !lease.count || !lease.is_in_force() ||
+               lease.discovery_time > round_time_ ||
+               lease.requested.placement() != wire::PLACEMENT_INGRESS ||
+               has_transit(observations_.streams.all, key.link, wire::PLACEMENT_INGRESS)) {
+             return false;
+           }
+           const auto [min_pps, max_pps] = std::minmax(earlier->second, lease.count->offered_pps);
+           return max_pps - min_pps <=
+                      kMaxCountChange * max_pps + kCountDeviations * std::sqrt(max_pps) &&
+                  is_kept_by_counts(key, lease, now);
+         });
+}
+
+}  // namespace bifrost
