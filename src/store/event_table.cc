@@ -269,7 +269,7 @@ Result<> EventTable::release_free_pages() {
       event_byte_count_ > options_.max_database_bytes) {
     return {};
   }
-  return database_.execute("PRAGMA temp_store = MEMORY; VACUUM");
+  return database_.execute("PRAGMA temp_store = MEMORY; VACUUM; PRAGMA wal_checkpoint(TRUNCATE)");
 }
 
 }  // namespace bifrost

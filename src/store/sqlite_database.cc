@@ -10,27 +10,32 @@
 namespace bifrost {
 namespace {
 
-// Under the exclusive lock, a WAL needs no shared memory file. Managers up to release 0.4.0 left
-// one.
+// A WAL that a long backup has made grow shrinks to the size limit afterwards.
 constexpr const char* kConnectionSettings = R"(
-  PRAGMA locking_mode = EXCLUSIVE;
-  PRAGMA synchronous = FULL;
   PRAGMA busy_timeout = 5000;
-)";
-// The next read releases the exclusive lock.
-constexpr const char* kRollbackJournalSettings = R"(
-  PRAGMA journal_mode = TRUNCATE;
-  PRAGMA locking_mode = NORMAL;
-  PRAGMA user_version;
+  PRAGMA synchronous = FULL;
+  PRAGMA journal_size_limit = 8388608;
 )";
 
 }  // namespace
 
+// The read opens an existing WAL, and with it the shared memory file.
 Result<> SqliteDatabase::open_file() {
+  if (journal_mode_ == JournalMode::kSharedWal && open_connection(false) &&
+      execute("PRAGMA user_version")) {
+    return {};
+  }
+  return open_connection(true);
+}
+
+Result<> SqliteDatabase::open_connection(bool is_exclusive) {
+  handle_.reset();
   sqlite3* handle = nullptr;
   const int status = sqlite3_open(path_.c_str(), &handle);
   handle_.reset(handle);
+  is_exclusive_ = is_exclusive;
   BIFROST_TRY(check_status(status));
+  if (is_exclusive) BIFROST_TRY(execute("PRAGMA locking_mode = EXCLUSIVE"));
   return execute(kConnectionSettings);
 }
 
@@ -69,16 +74,19 @@ Result<uint64_t> SqliteDatabase::read_integer(const std::string& sql) {
   return get_integer(row, 0);
 }
 
-// On a full disk the WAL stays in use, and the next write tries again.
+// On a full disk the previous mode stays in use, and the next write tries again.
 void SqliteDatabase::set_journal_mode() {
   if (has_journal_mode_) return;
-  const Result<> result =
-      execute(journal_mode_ == JournalMode::kRollback ? kRollbackJournalSettings
-                                                      : "PRAGMA journal_mode = WAL");
-  has_journal_mode_ = result.has_value();
-  if (result || journal_mode_ != JournalMode::kRollback) return;
-  record_warning("event_log_wal", fmt::format("the latest changes are only in {}-wal: {}",
-                                              path_.native(), result.error().message));
+  const bool is_shared = journal_mode_ == JournalMode::kSharedWal;
+  if (is_shared && is_exclusive_) std::ignore = open_file();
+  const Result<> result = execute("PRAGMA journal_mode = WAL; PRAGMA user_version");
+  if (is_shared && !result) std::ignore = open_file();
+  has_journal_mode_ = result && is_shared != is_exclusive_;
+  if (is_shared && is_exclusive_) {
+    record_warning("event_log_locked", fmt::format("a backup cannot read {0}, because {0}-shm "
+                                                   "cannot be created",
+                                                   path_.native()));
+  }
 }
 
 // Checksums cover the events but not the indexes, through which every scan finds them.

@@ -40,14 +40,15 @@ class SqliteDatabase {
   Result<> check_status(int status, int expected_status = SQLITE_OK) const;
   bool has_table(const char* name);
   const std::filesystem::path& get_path() const { return path_; }
-  std::string get_journal_path() const {
-    return path_.native() + (journal_mode_ == JournalMode::kRollback ? "-journal" : "-wal");
-  }
+  std::string get_journal_path() const { return path_.native() + "-wal"; }
 
  private:
+  Result<> open_connection(bool is_exclusive);
+
   std::filesystem::path path_;
   JournalMode journal_mode_;
   bool has_journal_mode_ = false;
+  bool is_exclusive_ = false;
   std::unique_ptr<sqlite3, decltype(&sqlite3_close)> handle_{nullptr, sqlite3_close};
 };
 

@@ -14,10 +14,10 @@ struct ArchiveOptions {
 };
 
 enum class JournalMode : uint8_t {
-  // The database file holds every commit, and another process may read it for a backup. A commit
-  // takes four syncs.
-  kRollback,
-  kExclusiveWal,  // One sync, but no other process can read the file.
+  // Another process may read the database for a backup. That needs a shared memory file, so the
+  // mode is exclusive for as long as a full disk cannot create one.
+  kSharedWal,
+  kExclusiveWal,
 };
 
 // Opens or creates the database at `path`. Rebuilds corrupt indexes, and refuses a file that is
@@ -25,6 +25,6 @@ enum class JournalMode : uint8_t {
 // The archive is the directory of the same name with the extension `.archive`.
 Result<std::unique_ptr<EventStorage>> open_sqlite_storage(
     const std::filesystem::path& path, const ArchiveOptions& options = {},
-    JournalMode journal_mode = JournalMode::kRollback);
+    JournalMode journal_mode = JournalMode::kSharedWal);
 
 }  // namespace bifrost

@@ -47,6 +47,17 @@ class SqliteStorageTest : public testing::Test {
     sqlite3_close(database);
   }
 
+  // Does what the manual's command does.
+  int back_up_database() {
+    sqlite3* database = nullptr;
+    sqlite3_open_v2(path_.c_str(), &database, SQLITE_OPEN_READONLY, nullptr);
+    const std::string sql =
+        "VACUUM INTO '" + (directory_.get_path() / "copy.sqlite").native() + "'";
+    const int status = sqlite3_exec(database, sql.c_str(), nullptr, nullptr, nullptr);
+    sqlite3_close(database);
+    return status;
+  }
+
   TemporaryDirectory directory_;
   std::filesystem::path path_ = directory_.get_path() / "events.sqlite";
   std::vector<uint64_t> logical_times_;
@@ -58,18 +69,18 @@ class SqliteStorageTest : public testing::Test {
 
 TEST_F(SqliteStorageTest, WriteRemovesRowsThatFailedCommitHasLeft) {
   const auto storage = open_sqlite_storage(path_).value();
-  // The truncation of the journal commits the rows.
-  int (*const truncate_and_fail)(int, off_t) = [](int descriptor, off_t size) {
-    std::ignore = ftruncate(descriptor, size);
+  const std::vector failed_events = {make_event(7, 2, 4, "failed"), make_event(7, 3, 5, "failed")};
+  ssize_t (*const fail_write)(int, const void*, size_t, off_t) = [](auto...) -> ssize_t {
     errno = EIO;
     return -1;
   };
   sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr);
-  vfs->xSetSystemCall(vfs, "ftruncate", reinterpret_cast<sqlite3_syscall_ptr>(truncate_and_fail));
-  const Result<> result =
-      storage->write(std::vector{make_event(7, 2, 4, "failed"), make_event(7, 3, 5, "failed")});
-  vfs->xSetSystemCall(vfs, "ftruncate", nullptr);
+  vfs->xSetSystemCall(vfs, "pwrite64", reinterpret_cast<sqlite3_syscall_ptr>(fail_write));
+  const Result<> result = storage->write(failed_events);
+  vfs->xSetSystemCall(vfs, "pwrite64", nullptr);
   ASSERT_FALSE(result);
+  // A commit can take effect although it reports an error.
+  ASSERT_TRUE(open_sqlite_storage(path_).value()->write(failed_events));
 
   ASSERT_TRUE(storage->write(std::vector{make_event(7, 2, 6, "stored")}));
   std::vector<std::string> actors;
@@ -115,27 +126,25 @@ TEST_F(SqliteStorageTest, RefusesNewerFormatWithoutChangingIt) {
   EXPECT_EQ(*read_file(path_), content);
 }
 
-TEST_F(SqliteStorageTest, DatabaseFileOfOpenStorageHoldsEveryCommit) {
+TEST_F(SqliteStorageTest, BackupOfOpenStorageHoldsEveryCommit) {
   write_to_wal("DELETE FROM events WHERE logical_time = 1");
   const auto storage = open_sqlite_storage(path_).value();
   ASSERT_TRUE(storage->write(std::vector{make_event(7, 2, 4, "fourth")}));
-  std::filesystem::copy(path_, directory_.get_path() / "copy.sqlite");
+  ASSERT_EQ(back_up_database(), SQLITE_OK);
   ASSERT_TRUE(
       open_sqlite_storage(directory_.get_path() / "copy.sqlite").value()->scan_after(0, visitor_));
   EXPECT_THAT(logical_times_, ElementsAre(2, 3, 4));
 }
 
 TEST_F(SqliteStorageTest, WalKeepsEventsAndRegistersOfOneCommitThroughACrash) {
-  const auto storage = open_sqlite_storage(path_, {}, JournalMode::kExclusiveWal).value();
+  const auto storage = open_sqlite_storage(path_).value();
   RegisterUpdate update;
   update.entries.emplace_back().set_key("key");
   ASSERT_TRUE(storage->commit_changes(std::vector{make_event(7, 2, 4, "fourth")}, update));
   const TemporaryDirectory crashed;
   std::filesystem::copy(directory_.get_path(), crashed.get_path());
   ASSERT_TRUE(std::filesystem::exists(crashed.get_path() / "events.sqlite-wal"));
-  const auto reopened =
-      open_sqlite_storage(crashed.get_path() / "events.sqlite", {}, JournalMode::kExclusiveWal)
-          .value();
+  const auto reopened = open_sqlite_storage(crashed.get_path() / "events.sqlite").value();
   EXPECT_EQ(reopened->read_registers().value().at(0).key(), "key");
   ASSERT_TRUE(reopened->scan_after(3, visitor_));
   EXPECT_THAT(logical_times_, ElementsAre(4));
@@ -146,6 +155,7 @@ TEST_F(SqliteStorageTest, OpensWhileNoFileCanGrow) {
   rlimit limit{};
   getrlimit(RLIMIT_FSIZE, &limit);
   const rlimit low_limit{std::filesystem::file_size(path_), limit.rlim_max};
+  ASSERT_LT(low_limit.rlim_cur, 32 << 10);  // The size of the shared memory file.
   const auto previous_handler = std::signal(SIGXFSZ, SIG_IGN);
   setrlimit(RLIMIT_FSIZE, &low_limit);
   const auto storage = open_sqlite_storage(path_);
@@ -156,7 +166,7 @@ TEST_F(SqliteStorageTest, OpensWhileNoFileCanGrow) {
   EXPECT_THAT(logical_times_, ElementsAre(1, 2, 3));
 
   ASSERT_TRUE((*storage)->write(std::vector{make_event(7, 2, 4, "fourth")}));
-  EXPECT_FALSE(std::filesystem::exists(path_.native() + "-wal"));
+  EXPECT_EQ(back_up_database(), SQLITE_OK);
 }
 
 TEST_F(SqliteStorageTest, RebuildsCorruptIndex) {
