@@ -53,21 +53,25 @@ std::optional<wire::StoredDecisions> DecisionFile::read_decisions() const {
     spdlog::warn("{} is a copy, so it may lack later decisions", path.native());
     decisions->set_is_incomplete(true);
   }
-  if (decisions) decisions->clear_file_id();
+  if (!decisions) return decisions;
+  decisions->clear_file_id();
+  read_appended_messages(path, *content, *decisions);
   return decisions;
 }
 
-void DecisionFile::write_decisions(const wire::StoredDecisions& decisions,
-                                   std::function<void(bool is_stored)> on_done) {
+void DecisionFile::write_decisions(const wire::StoredDecisions& decisions, WriteMode mode,
+                                   StoreCallback on_done) {
+  const auto report_result = [on_done = std::move(on_done)](const Result<>& result) {
+    if (!result) report_failure(result.error().message);
+    if (on_done) on_done(result.has_value());
+  };
+  if (mode == WriteMode::kAppend) return writer_.append_message(decisions, report_result);
   writer_.write_content(
       [content = decisions](uint64_t file_id) mutable {
         content.set_file_id(file_id);
         return format_decision_file(content);
       },
-      [on_done = std::move(on_done)](const Result<>& result) {
-        if (!result) report_failure(result.error().message);
-        if (on_done) on_done(result.has_value());
-      });
+      report_result);
 }
 
 }  // namespace bifrost

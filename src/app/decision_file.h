@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "app/checksummed_file.h"
+#include "enforcer/store_function.h"
 #include "proto/enforcer.pb.h"
 
 namespace bifrost {
@@ -22,8 +23,8 @@ class DecisionFile {
   std::optional<wire::StoredDecisions> read_decisions() const;
 
   // See BackgroundFileWriter. `on_done` may be null.
-  void write_decisions(const wire::StoredDecisions& decisions,
-                       std::function<void(bool is_stored)> on_done = nullptr);
+  void write_decisions(const wire::StoredDecisions& decisions, WriteMode mode = WriteMode::kReplace,
+                       StoreCallback on_done = nullptr);
 
  private:
   BackgroundFileWriter writer_;

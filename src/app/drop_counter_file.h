@@ -2,6 +2,7 @@
 #pragma once
 
 #include "app/checksummed_file.h"
+#include "enforcer/store_function.h"
 #include "proto/enforcer.pb.h"
 
 namespace bifrost {
@@ -12,8 +13,9 @@ class DropCounterFile {
 
   // Returns no counter if the file is missing or corrupt.
   wire::StoredDropCounters read_counters() const;
-  // Does not wait for the disk. A failure is logged.
-  void write_counters(const wire::StoredDropCounters& counters);
+  // See BackgroundFileWriter. A failure is logged. `on_done` may be null.
+  void write_counters(const wire::StoredDropCounters& counters,
+                      WriteMode mode = WriteMode::kReplace, StoreCallback on_done = nullptr);
 
  private:
   BackgroundFileWriter writer_;

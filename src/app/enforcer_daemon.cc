@@ -72,15 +72,19 @@ Result<> run_enforcer(const std::filesystem::path& config_path) {
   DropCounterFile counter_file(config.node.data_directory / "drop_counters");
   LeaseFile lease_file(config.node.data_directory / "leases", boot_id);
   EnforcerService service(loop, runtime->get_transport(), *data_plane, config.max_rules);
+  const auto post_result = [&loop](const StoreCallback& on_done) {
+    return [&loop, on_done](bool is_stored) { loop.post(std::bind_front(on_done, is_stored)); };
+  };
   service.attach_decision_storage(
       decision_file.read_decisions(),
-      [&](const wire::StoredDecisions& decisions, const DecisionKeeper::StoreCallback& on_done) {
-        decision_file.write_decisions(decisions, [&loop, on_done](bool is_stored) {
-          loop.post(std::bind_front(on_done, is_stored));
-        });
+      [&](const wire::StoredDecisions& decisions, WriteMode mode, const StoreCallback& on_done) {
+        decision_file.write_decisions(decisions, mode, post_result(on_done));
       });
-  service.attach_counter_storage(counter_file.read_counters(),
-                                 std::bind_front(&DropCounterFile::write_counters, &counter_file));
+  service.attach_counter_storage(
+      counter_file.read_counters(),
+      [&](const wire::StoredDropCounters& counters, WriteMode mode, const StoreCallback& on_done) {
+        counter_file.write_counters(counters, mode, post_result(on_done));
+      });
   service.attach_lease_storage(lease_file.read_leases(),
                                std::bind_front(&LeaseFile::write_leases, &lease_file));
   EnforcerRegisterStorage register_storage(config.node.data_directory / "registers.sqlite");

@@ -8,6 +8,8 @@ namespace bifrost {
 namespace {
 
 constexpr Duration kWriteRetryInterval = 1s;
+// As many as the table keeps, so that a replacement adds a constant to the cost of each close.
+constexpr size_t kMaxAppendedCloseCount = 16'384;
 
 }  // namespace
 
@@ -37,6 +39,8 @@ std::vector<wire::Decision> DecisionKeeper::apply_request(const std::string& man
   bool has_changed = request.has_revocation_hold_ms() &&
                      table_.set_hold_duration(
                          std::chrono::milliseconds(request.revocation_hold_ms()), loop_.now());
+  needs_replacement_ |= has_changed;
+  record_unstored_decisions(request);
   has_changed |= table_.apply_decisions(request.decisions(), loop_.now());
   // A full table rejects a decision that is older than all others.
   std::erase_if(new_decisions, [&](const wire::Decision& decision) {
@@ -52,12 +56,26 @@ std::vector<wire::Decision> DecisionKeeper::apply_request(const std::string& man
   const bool has_quorum =
       has_all_histories_ ||
       (has_complete_file_ && (history == wire::DECISION_HISTORY_STORED || !has_granted_lease_));
-  if (has_quorum && !std::exchange(is_complete_, true)) {
-    has_changed |= !std::exchange(has_complete_file_, true);
+  if (has_quorum && !std::exchange(is_complete_, true) &&
+      !std::exchange(has_complete_file_, true)) {
+    has_changed = needs_replacement_ = true;
   }
   is_dirty_ |= has_changed;
   if (has_changed) start_write();
   return new_decisions;
+}
+
+void DecisionKeeper::record_unstored_decisions(const wire::EnforcerRequest& request) {
+  for (const wire::Decision& decision : request.decisions()) {
+    if (needs_replacement_) return;
+    if (table_.get_decisions().contains(decision)) continue;
+    wire::Decision& close = *unstored_closes_.add_decisions();
+    close.set_action(decision.action());
+    close.mutable_lease()->set_requester_asn(decision.lease().requester_asn());
+    close.mutable_lease()->set_incident_id(decision.lease().incident_id());
+    needs_replacement_ = decision.action() != wire::LEASE_ACTION_INCIDENT_CLOSED ||
+                         ++appended_close_count_ > kMaxAppendedCloseCount;
+  }
 }
 
 void DecisionKeeper::check_reported_revocation(Asn requester, uint64_t revocation_id) {
@@ -98,7 +116,7 @@ LeaseGrant DecisionKeeper::restrict_grant(LeaseGrant grant) const {
 
 void DecisionKeeper::record_lease() {
   if (std::exchange(has_granted_lease_, true)) return;
-  is_dirty_ = true;
+  is_dirty_ = needs_replacement_ = true;
   start_write();
 }
 
@@ -108,11 +126,7 @@ void DecisionKeeper::confirm_storage(StoreCallback on_done) {
   start_write();
 }
 
-// Changes that arrive during a write share the next one.
-void DecisionKeeper::start_write() {
-  if (!store_ || std::exchange(is_writing_, true)) return;
-  is_dirty_ = false;
-  retry_timer_.cancel();
+wire::StoredDecisions DecisionKeeper::encode_all_decisions() const {
   wire::StoredDecisions stored;
   for (wire::Decision& decision : table_.get_decisions().list_decisions(loop_.now())) {
     decision.clear_operator_close();
@@ -121,7 +135,23 @@ void DecisionKeeper::start_write() {
   stored.set_unix_ms(to_unix_ms(loop_.wall_now()));
   stored.set_is_incomplete(!has_complete_file_);
   stored.set_has_no_lease_history(!has_granted_lease_);
-  store_(stored, [this, callbacks = std::exchange(callbacks_, {})](bool is_stored) mutable {
+  return stored;
+}
+
+// Changes that arrive during a write share the next one.
+void DecisionKeeper::start_write() {
+  if (!store_ || std::exchange(is_writing_, true)) return;
+  is_dirty_ = false;
+  retry_timer_.cancel();
+  const WriteMode mode =
+      std::exchange(needs_replacement_, false) ? WriteMode::kReplace : WriteMode::kAppend;
+  wire::StoredDecisions stored = std::exchange(unstored_closes_, {});
+  if (mode == WriteMode::kReplace) {
+    stored = encode_all_decisions();
+    appended_close_count_ = 0;
+  }
+  store_(stored, mode, [this, callbacks = std::exchange(callbacks_, {})](bool is_stored) mutable {
+    needs_replacement_ |= !is_stored;
     is_writing_ = false;
     if (std::exchange(has_last_write_failed_, !is_stored) == is_stored) on_write_state_change_();
     if (is_dirty_) {

@@ -13,15 +13,14 @@
 
 #include "common/event_loop.h"
 #include "common/identifiers.h"
+#include "enforcer/store_function.h"
 #include "lease/lease_table.h"
 
 namespace bifrost {
 
 class DecisionKeeper {
  public:
-  using StoreCallback = std::function<void(bool is_stored)>;
-  // Replaces the stored decisions. `on_done` runs on the loop, after the call.
-  using StoreFunction = std::function<void(const wire::StoredDecisions&, StoreCallback on_done)>;
+  using StoreFunction = bifrost::StoreFunction<wire::StoredDecisions>;
 
   DecisionKeeper(EventLoop& loop, Asn local_asn, LeaseTable& table,
                  std::function<void()> on_write_state_change)
@@ -56,7 +55,9 @@ class DecisionKeeper {
 
  private:
   bool is_shared(const wire::Decision& decision) const;
+  void record_unstored_decisions(const wire::EnforcerRequest& request);
   void start_write();
+  wire::StoredDecisions encode_all_decisions() const;
 
   EventLoop& loop_;
   Asn local_asn_;
@@ -70,6 +71,10 @@ class DecisionKeeper {
   bool has_complete_file_ = false;
   bool has_granted_lease_ = false;
   bool is_dirty_ = false;
+  // Closes are frequent and have no relative times, so they are appended to the file.
+  wire::StoredDecisions unstored_closes_;
+  size_t appended_close_count_ = 0;
+  bool needs_replacement_ = true;
   bool is_writing_ = false;
   bool has_last_write_failed_ = false;
   std::vector<StoreCallback> callbacks_;  // Wait for the end of the next write.

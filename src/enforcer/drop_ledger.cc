@@ -1,11 +1,11 @@
 #include "enforcer/drop_ledger.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace bifrost {
 namespace {
 
-// The whole ledger is written after each listing that changes a count.
 constexpr size_t kMaxEndedLeaseCount = 1024;
 
 }  // namespace
@@ -22,6 +22,7 @@ void DropCounter::restore_count(uint64_t count) {
 
 void DropLedger::load_records(const wire::StoredDropCounters& stored) {
   std::map<DropCounter, Counter> counters;  // The leases of a shared rule have equal ones.
+  std::set<std::pair<Duration, std::string>> ends;
   for (const auto& [lease_id, message] : stored.counters()) {
     const DropCounter value{message.id(), message.earlier_count(), message.listed_count()};
     Counter& counter = counters[value];
@@ -30,15 +31,23 @@ void DropLedger::load_records(const wire::StoredDropCounters& stored) {
     if (const Result<TrafficFilter> filter = from_wire(message.rule().filter())) {
       record.match = {{message.rule().link()}, message.rule().direction(), *filter};
     }
-    if (message.has_ended_expiry_ns()) {
-      record_end(lease_id, TimePoint(Duration(message.ended_expiry_ns())));
-    }
+    if (message.has_ended_expiry_ns()) ends.emplace(Duration(message.ended_expiry_ns()), lease_id);
   }
+  for (const auto& [expiry, lease_id] : ends) record_end(lease_id, TimePoint(expiry));
+  for (Record& record : records_ | std::views::values) record.stored_counter = *record.counter;
 }
 
-wire::StoredDropCounters DropLedger::encode_records() const {
+bool DropLedger::has_changed_records() const {
+  return std::ranges::any_of(records_ | std::views::values, [](const Record& record) {
+    return record.stored_counter != *record.counter;
+  });
+}
+
+wire::StoredDropCounters DropLedger::take_records(WriteMode mode) {
   wire::StoredDropCounters stored;
-  for (const auto& [lease_id, record] : records_) {
+  for (auto& [lease_id, record] : records_) {
+    if (mode == WriteMode::kAppend && record.stored_counter == *record.counter) continue;
+    record.stored_counter = *record.counter;
     wire::StoredDropCounters::Counter& message = (*stored.mutable_counters())[lease_id];
     message.set_id(record.counter->id);
     message.set_earlier_count(record.counter->earlier_count);
@@ -79,7 +88,9 @@ std::map<std::string, uint64_t> DropLedger::list_inherited_counts() const {
 }
 
 bool DropLedger::record_rule(const std::string& lease_id, const RuleMatch& match, Counter counter) {
-  const Record previous = std::exchange(records_[lease_id], {std::move(counter), match});
+  Record& record = records_[lease_id];
+  const Record previous = std::exchange(record, {std::move(counter), match});
+  if (previous.match == match) record.stored_counter = previous.stored_counter;
   if (previous.ended_expiry) std::erase(ended_ids_, lease_id);
   return previous.ended_expiry.has_value();
 }
@@ -88,6 +99,7 @@ bool DropLedger::record_end(const std::string& lease_id, TimePoint rule_expiry) 
   const auto record = records_.find(lease_id);
   if (record == records_.end() || record->second.ended_expiry) return false;
   record->second.match.reset();
+  record->second.stored_counter.reset();
   record->second.ended_expiry = rule_expiry;
   ended_ids_.push_back(lease_id);
   if (ended_ids_.size() > kMaxEndedLeaseCount) {

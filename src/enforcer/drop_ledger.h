@@ -11,6 +11,7 @@
 #include <set>
 #include <string>
 
+#include "enforcer/store_function.h"
 #include "lease/rule.h"
 #include "proto/enforcer.pb.h"
 
@@ -33,7 +34,10 @@ class DropLedger {
   using Counter = std::shared_ptr<DropCounter>;
 
   void load_records(const wire::StoredDropCounters& stored);
-  wire::StoredDropCounters encode_records() const;
+  // Returns all records for kReplace, and otherwise those that have changed since the last call.
+  wire::StoredDropCounters take_records(WriteMode mode);
+  bool has_changed_records() const;
+  size_t get_record_count() const { return records_.size(); }
 
   // Returns the counter that one of the leases last had, or null.
   Counter find_counter(const std::set<std::string>& lease_ids) const;
@@ -57,6 +61,7 @@ class DropLedger {
     std::optional<RuleMatch> match;  // Absent once the lease has ended, and in older files.
     std::optional<TimePoint> ended_expiry;
     bool is_inherited = false;
+    std::optional<DropCounter> stored_counter;  // Absent if another field has changed since.
   };
 
   std::map<std::string, Record> records_;  // By lease id.

@@ -403,8 +403,11 @@ wire::EnforcerStatus EnforcerService::build_summary(TimePoint now) const {
   status.set_time_ns(now.time_since_epoch().count());
   status.set_max_rule_count(table_.get_options().max_rules);
   status.set_rule_count(table_.get_rule_count());
-  for (const auto& [requester, count] : table_.get_requester_rule_counts()) {
-    if (count > 0) (*status.mutable_requester_rule_counts())[requester.value] = count;
+  // Managers need these only to foresee a preemption.
+  if (status.rule_count() >= status.max_rule_count()) {
+    for (const auto& [requester, count] : table_.get_requester_rule_counts()) {
+      if (count > 0) (*status.mutable_requester_rule_counts())[requester.value] = count;
+    }
   }
   status.set_is_restoring(!synchronizer_.has_restored_leases());
   status.set_rule_features(synchronizer_.get_features() & kRevision1RuleFeatures);

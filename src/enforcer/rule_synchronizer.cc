@@ -20,6 +20,8 @@ constexpr int kFinalCountBackoffFactor = 10;
 // A listed expiry is a lower bound that includes the listing's latency and rounding.
 constexpr Duration kMaxExpiryShortfall = 1500ms;
 constexpr Duration kMaxExpiryExcess = 250ms;
+// The counters' file is replaced once its appended records exceed this multiple of all records.
+constexpr size_t kMaxAppendedRecordFactor = 8;
 
 bool is_nearly_equal(double listed, double needed) {
   return std::abs(listed - needed) <= 1e-5 * needed;
@@ -51,15 +53,6 @@ bool is_equal(const Rule* installed, const std::optional<Rule>& needed) {
   return installed->rate == needed->rate && installed->bit_rate == needed->bit_rate &&
          installed->expiry == needed->expiry && installed->annotations == needed->annotations &&
          installed->classes == needed->classes && installed->source_macs == needed->source_macs;
-}
-
-bool are_equal(const wire::StoredDropCounters& first, const wire::StoredDropCounters& second) {
-  return first.counters_size() == second.counters_size() &&
-         std::all_of(first.counters().begin(), first.counters().end(), [&](const auto& entry) {
-           const auto other = second.counters().find(entry.first);
-           return other != second.counters().end() &&
-                  other->second.SerializeAsString() == entry.second.SerializeAsString();
-         });
 }
 
 void count_failure(const char* kind) {
@@ -188,7 +181,6 @@ std::optional<double> RuleSynchronizer::find_drop_pps(const RuleMatch& match) co
 void RuleSynchronizer::attach_counter_storage(const wire::StoredDropCounters& stored,
                                               StoreFunction store) {
   store_counters_ = std::move(store);
-  stored_counters_ = stored;
   ledger_.load_records(stored);
 }
 
@@ -236,10 +228,21 @@ void RuleSynchronizer::store_drop_counters() {
   has_unstored_end_ = false;
   // A router-wide back end counts nothing.
   if (!store_counters_ || table_.get_options().is_router_wide) return;
-  wire::StoredDropCounters counters = ledger_.encode_records();
-  if (are_equal(counters, stored_counters_)) return;
-  stored_counters_ = std::move(counters);
-  store_counters_(stored_counters_);
+  has_deferred_write_ = is_storing_;
+  if (is_storing_ || (!has_failed_write_ && !ledger_.has_changed_records())) return;
+  const bool may_append =
+      appended_record_count_.value_or(SIZE_MAX) <
+      kMaxAppendedRecordFactor * std::max<size_t>(ledger_.get_record_count(), 100);
+  const WriteMode mode = may_append ? WriteMode::kAppend : WriteMode::kReplace;
+  const wire::StoredDropCounters counters = ledger_.take_records(mode);
+  appended_record_count_ = may_append ? *appended_record_count_ + counters.counters_size() : 0;
+  is_storing_ = true;
+  store_counters_(counters, mode, [this](bool is_stored) {
+    is_storing_ = false;
+    has_failed_write_ = !is_stored;
+    if (!is_stored) appended_record_count_.reset();
+    if (has_deferred_write_) store_drop_counters();
+  });
 }
 
 uint64_t RuleSynchronizer::get_drop_counter_id(const RuleMatch& match) const {
@@ -327,7 +330,7 @@ void RuleSynchronizer::send_changes() {
   // The listing that ends an outage marks every match.
   if (!readiness_) return dirty_matches_.clear();
   if (has_unstored_end_) store_drop_counters();
-  std::vector<std::pair<RuleMatch, std::optional<Rule>>> changes;
+  RuleChanges changes;
   for (const RuleMatch& match : std::exchange(dirty_matches_, {})) {
     if (is_in_flight(match)) continue;  // Its result marks it again.
     std::optional<Rule> rule = table_.build_rule(match);
@@ -339,15 +342,25 @@ void RuleSynchronizer::send_changes() {
     }
   }
   // A rule is installed before the one that it replaces is removed, if both fit.
-  if (changes.empty()) return;
+  const auto is_removal = [](const auto& change) { return !change.second; };
+  if (std::ranges::any_of(changes, is_removal) && !std::ranges::all_of(changes, is_removal)) {
+    const bool installs_first = has_room_for_all(changes);
+    std::ranges::stable_partition(
+        changes, [&](const auto& change) { return is_removal(change) != installs_first; });
+  }
+  for (const auto& [match, rule] : changes) send_change(match, rule);
+}
+
+bool RuleSynchronizer::has_room_for_all(const RuleChanges& changes) const {
+  const LeaseTableOptions& options = table_.get_options();
+  if (!options.get_rule_cost)
+    return installed_rules_.size() + in_flight_matches_.size() + changes.size() <=
+           options.max_rules;
   size_t peak_cost = 0;
   for (const auto& [match, rule] : installed_rules_) peak_cost += table_.get_rule_cost(match);
   for (const RuleMatch& match : in_flight_matches_) peak_cost += table_.get_rule_cost(match);
   for (const auto& [match, rule] : changes) peak_cost += table_.get_rule_cost(match);
-  const bool installs_first = peak_cost <= table_.get_options().max_rules;
-  std::ranges::stable_partition(
-      changes, [&](const auto& change) { return change.second.has_value() == installs_first; });
-  for (const auto& [match, rule] : changes) send_change(match, rule);
+  return peak_cost <= options.max_rules;
 }
 
 void RuleSynchronizer::send_change(const RuleMatch& match, const std::optional<Rule>& rule) {

@@ -17,7 +17,7 @@ namespace bifrost {
 
 class RuleSynchronizer {
  public:
-  using StoreFunction = std::function<void(const wire::StoredDropCounters& counters)>;
+  using StoreFunction = bifrost::StoreFunction<wire::StoredDropCounters>;
 
   // `on_event` runs after each event from the data plane, and must lead to send_changes().
   RuleSynchronizer(EventLoop& loop, DataPlane& data_plane, LeaseTable& table,
@@ -64,6 +64,8 @@ class RuleSynchronizer {
   bool has_removed_lease(const std::string& lease_id) const;
 
  private:
+  using RuleChanges = std::vector<std::pair<RuleMatch, std::optional<Rule>>>;
+
   struct DropRate {
     uint64_t packet_count = 0;
     TimePoint time;
@@ -85,6 +87,7 @@ class RuleSynchronizer {
   void record_counts(const std::vector<Rule>& rules);
   void restore_leases(const std::vector<Rule>& rules);
   void handle_listing(const std::vector<Rule>& rules);
+  bool has_room_for_all(const RuleChanges& changes) const;
   void send_change(const RuleMatch& match, const std::optional<Rule>& rule);
   void handle_result(const RuleMatch& match, const std::optional<Rule>& rule,
                      const Result<>& result);
@@ -105,7 +108,11 @@ class RuleSynchronizer {
   DropLedger ledger_;
   std::optional<LeaseSnapshot> snapshot_;
   bool has_unstored_end_ = false;
-  wire::StoredDropCounters stored_counters_;
+  // Since the file was replaced. Absent if the next write must replace it.
+  std::optional<size_t> appended_record_count_;
+  bool has_failed_write_ = false;
+  bool is_storing_ = false;
+  bool has_deferred_write_ = false;
   StoreFunction store_counters_;
   uint64_t last_counter_id_ = loop_.wall_now().time_since_epoch().count();  // Differs by process.
   std::map<RuleMatch, uint64_t> final_drop_counts_;

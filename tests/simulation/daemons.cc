@@ -210,11 +210,13 @@ EnforcerProcess::EnforcerProcess(World& world, Host& host, lab::RuleTable& route
   // As in the daemon, the write is asynchronous, so a kill can lose it.
   service_.attach_decision_storage(
       host.disk.decisions,
-      [this, &host](const wire::StoredDecisions& decisions, const auto& on_done) {
+      [this, &host](const wire::StoredDecisions& decisions, WriteMode mode, const auto& on_done) {
         const bool has_space = host.full_disk_count == 0;
         loop.run_blocking(
-            [&host, decisions, has_space] {
-              if (has_space) host.disk.decisions = decisions;
+            [&host, decisions, mode, has_space] {
+              if (!has_space) return;
+              if (mode == WriteMode::kReplace) host.disk.decisions.emplace();
+              if (host.disk.decisions) host.disk.decisions->MergeFrom(decisions);
             },
             std::bind_front(on_done, has_space));
       });

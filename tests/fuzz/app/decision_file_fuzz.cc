@@ -8,6 +8,8 @@
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace bifrost;
   parse_decision_file(to_string_view({data, size}));
+  wire::StoredDecisions merged;
+  merge_appended_messages(to_string_view({data, size}), to_string_view({data, size}), merged);
   wire::StoredDecisions payload;
   if (!payload.ParseFromArray(data, static_cast<int>(size))) return 0;
   const auto stored = parse_decision_file(format_decision_file(payload));

@@ -4,6 +4,7 @@
 #include <rapidcheck.h>
 
 #include <fstream>
+#include <future>
 
 #include "common/clock.h"
 #include "common/files.h"
@@ -33,6 +34,43 @@ TEST(DecisionFileTest, ReturnsTheLastWriteAndIgnoresAMissingOrCorruptFile) {
   ASSERT_TRUE(write_file_atomically(path, content));
   EXPECT_FALSE(DecisionFile(path).read_decisions());
   EXPECT_EQ(errors.get_increase(), 1);
+}
+
+wire::StoredDecisions make_decisions(uint64_t logical_time) {
+  wire::StoredDecisions stored;
+  stored.add_decisions()->set_logical_time(logical_time);
+  return stored;
+}
+
+bool write_and_wait(DecisionFile& file, uint64_t logical_time, WriteMode mode) {
+  std::promise<bool> result;
+  file.write_decisions(make_decisions(logical_time), mode,
+                       [&](bool is_stored) { result.set_value(is_stored); });
+  return result.get_future().get();
+}
+
+TEST(DecisionFileTest, KeepsTheCompleteAppendsOfTheCurrentFile) {
+  const TemporaryDirectory directory;
+  const auto path = directory.get_path() / "decisions";
+  const auto changes_path = directory.get_path() / "decisions.changes";
+  DecisionFile file(path);
+  EXPECT_FALSE(write_and_wait(file, 1, WriteMode::kAppend));
+  ASSERT_TRUE(write_and_wait(file, 1, WriteMode::kReplace));
+  ASSERT_TRUE(write_and_wait(file, 2, WriteMode::kAppend));
+  const size_t first_size = std::filesystem::file_size(changes_path);
+  ASSERT_TRUE(write_and_wait(file, 3, WriteMode::kAppend));
+  const std::string changes = read_file(changes_path).value();
+  for (size_t size = 0; size <= changes.size(); ++size) {
+    std::ofstream(changes_path) << changes.substr(0, size);
+    const wire::StoredDecisions stored = file.read_decisions().value();
+    EXPECT_EQ(stored.decisions_size(), 1 + (size >= first_size) + (size == changes.size()));
+    EXPECT_FALSE(stored.is_incomplete());
+  }
+
+  // A power loss can leave the changes beside the next file.
+  ASSERT_TRUE(write_and_wait(file, 4, WriteMode::kReplace));
+  std::ofstream(changes_path) << changes;
+  EXPECT_EQ(file.read_decisions().value().decisions_size(), 1);
 }
 
 TEST(DecisionFileTest, RestoredCopyIsIncomplete) {

@@ -95,12 +95,21 @@ class MemberFixture : public testing::Test {
   void start_enforcer(const std::vector<size_t>& reachable_replicas = {0, 1}) {
     enforcer_.emplace(loop_, network_.get_transport(enforcer_node_), router_, max_rules_);
     enforcer_->attach_decision_storage(
-        stored_decisions_, [this](const auto& decisions, const auto& on_done) {
-          if (!is_enforcer_disk_full_) stored_decisions_ = decisions;
+        stored_decisions_, [this](const auto& decisions, WriteMode mode, const auto& on_done) {
+          if (!is_enforcer_disk_full_) {
+            if (mode == WriteMode::kReplace) stored_decisions_.emplace();
+            stored_decisions_.value().MergeFrom(decisions);
+            written_decision_count_ += decisions.decisions_size();
+          }
           write_timer_ = loop_.schedule(1ms, std::bind_front(on_done, !is_enforcer_disk_full_));
         });
     enforcer_->attach_counter_storage(
-        stored_counters_, [this](const auto& counters) { stored_counters_ = counters; });
+        stored_counters_, [this](const auto& counters, WriteMode mode, const auto& on_done) {
+          if (mode == WriteMode::kReplace) stored_counters_.Clear();
+          stored_counters_.MergeFrom(counters);
+          written_counter_count_ += counters.counters_size();
+          counter_write_timer_ = loop_.schedule(0ms, std::bind_front(on_done, true));
+        });
     for (const size_t index : reachable_replicas) {
       network_.connect(replicas_[index].node, enforcer_node_);
     }
@@ -109,6 +118,7 @@ class MemberFixture : public testing::Test {
 
   void kill_enforcer() {
     for (Replica& replica : replicas_) network_.disconnect(replica.node, enforcer_node_);
+    counter_write_timer_.cancel();
     router_.detach_enforcer();
     write_timer_.cancel();
     enforcer_.reset();
@@ -239,8 +249,9 @@ class MemberFixture : public testing::Test {
   // Returns the live leases, and whether the list is complete.
   std::pair<std::vector<wire::LeaseStatus>, bool> fetch_leases() {
     return wait_for_result<std::pair<std::vector<wire::LeaseStatus>, bool>>([&](auto on_done) {
-      get_service().fetch_leases(
-          [=](auto leases, bool is_complete) { on_done({std::move(leases), is_complete}); });
+      get_service().fetch_leases([=](auto leases, bool is_complete) {
+        on_done({std::move(leases), is_complete});
+      });
     });
   }
 
@@ -267,6 +278,9 @@ class MemberFixture : public testing::Test {
   wire::StoredDropCounters stored_counters_;
   bool is_enforcer_disk_full_ = false;
   Timer write_timer_;
+  Timer counter_write_timer_;
+  int written_decision_count_ = 0;
+  int written_counter_count_ = 0;
   std::array<Replica, 2> replicas_ = {{{{kIngress, Role::kManager, "0"}, MemoryEventLog(loop_)},
                                        {{kIngress, Role::kManager, "1"}, MemoryEventLog(loop_)}}};
   // These apply to the following orders and decisions.

@@ -41,7 +41,7 @@ class ScopesTest : public MemberFixture {
     router_.get_rules().clear();
     loop_.run_for(downtime);
     enforcer_.emplace(loop_, network_.get_transport(enforcer_node_), router_, max_rules_);
-    enforcer_->attach_decision_storage(stored_decisions_, [](const auto&, const auto&) {});
+    enforcer_->attach_decision_storage(stored_decisions_, [](auto&&...) {});
     store_leases();
     loop_.run_for(kSettleTime);
   }
