@@ -122,10 +122,10 @@ std::set<std::string> IncidentCatalog::get_served_ids(const IncidentRecord& targ
 }
 
 std::set<std::string> IncidentCatalog::get_overlapping_ids(const IncidentRecord& target) const {
-  if (get_groups().overlapping_records.empty()) index_overlapping_records(*groups_);
   std::set<std::string> ids;
-  for (const IncidentRecord* record : groups_->overlapping_records[target.id])
-    ids.insert(record->id);
+  const auto records = get_groups().overlapping_records.find(target.id);
+  if (records == groups_->overlapping_records.end()) return ids;
+  for (const IncidentRecord* record : records->second) ids.insert(record->id);
   return ids;
 }
 
@@ -146,11 +146,8 @@ const IncidentRecord* IncidentCatalog::find_covering_incident(const Alert& alert
   const bool may_widen = alert.infers_vector && alert.filter == TrafficFilter{destination};
   const IncidentRecord* narrower = nullptr;
   const IncidentRecord* full_incident = nullptr;
-  for (const IncidentRecord* record : groups.records) {
-    if (!record->filter.destination.contains(destination) || record->is_retired ||
-        record->sole_member || !is_verified(*record)) {
-      continue;
-    }
+  for (const IncidentRecord* record : list_enclosing_records(destination)) {
+    if (record->is_retired || record->sole_member || !is_verified(*record)) continue;
     const IncidentRecord& primary = *groups.primaries_by_id.at(record->id);
     if (has_only_refused_alerts(primary)) continue;
     // An aggregate is retired before the alert's lifetime ends.

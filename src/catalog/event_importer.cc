@@ -30,6 +30,10 @@ uint64_t find_ended_alert_time_us(const wire::Event& event) {
 
 }  // namespace
 
+Version get_import_version(const wire::Event& event) {
+  return {get_order_time_us(event) + kOrderTimeOffsetUs, event.writer_id()};
+}
+
 void EventImporter::import_event(const wire::Event& event) {
   const wire::IncidentEvent& change = event.incident();
   if (!event.has_incident() || !validate_name(change.incident_id()) || change.has_snapshot())
@@ -41,7 +45,7 @@ void EventImporter::import_event(const wire::Event& event) {
     }
     return;
   }
-  const Version version{get_order_time_us(event) + kOrderTimeOffsetUs, event.writer_id()};
+  const Version version = get_import_version(event);
   delete_ended_silences(change, is_detector(event.actor()) ? Version{} : version);
   const IncidentRecord* record = catalog_.find_record(change.incident_id());
   if (change.has_opened()) {

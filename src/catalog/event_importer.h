@@ -9,6 +9,9 @@
 
 namespace bifrost {
 
+// The version of the registers that an earlier release's `event` stands for.
+Version get_import_version(const wire::Event& event);
+
 class EventImporter {
  public:
   // `catalog` must see the changes of `registers`. Both must outlive the importer.

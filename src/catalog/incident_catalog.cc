@@ -72,7 +72,7 @@ const IncidentRecord* IncidentCatalog::apply_incident_register(const wire::Regis
   record.is_retired |= value.has_retired();
   if (const uint32_t asn = value.retired().refusing_asn()) record.refusing_members.insert({asn});
   update_filter(record);
-  groups_.reset();
+  mark_changed(record);
   const bool completes_close =
       value.has_opening() && record.closure && record.closure->value.primary_id == record.id;
   return value.has_close() || completes_close ? &record : nullptr;
@@ -83,14 +83,15 @@ const TargetEntry* IncidentCatalog::apply_target_register(const wire::Register& 
   if (entry == nullptr) return nullptr;
   const wire::TargetRegister::Alert& alert = entry->value.alert();
   if (alert.record_id() != alert.incident_id() && validate_name(alert.record_id())) {
-    WallTime& repeated_at = get_record(alert.record_id()).repeated_at;
+    IncidentRecord& record = get_record(alert.record_id());
+    WallTime& repeated_at = record.repeated_at;
     const WallTime time = std::max(repeated_at, from_unix_ms(alert.unix_ms()));
     // The first late alert takes its host out of an aggregate.
     const auto ends_service = [&](const IncidentRecord* aggregate) {
       const WallTime end_time = aggregate->opened_at + kAggregatedBurstDuration;
       return repeated_at <= end_time && time > end_time;
     };
-    if (groups_ && std::ranges::any_of(groups_->aggregates, ends_service)) groups_.reset();
+    if (groups_ && std::ranges::any_of(groups_->aggregates, ends_service)) mark_changed(record);
     repeated_at = time;
   }
   return entry;
@@ -101,6 +102,10 @@ void IncidentCatalog::apply_opening(const wire::IncidentRegister::Opening& openi
   const wire::IncidentEvent::Opened& opened = opening.alert();
   std::optional<Alert> alert = decode_alert(opened, opening.actor());
   if (!alert) return;
+  if (record.alert) {
+    open_ids_.erase({record.filter.destination, record.id});
+    groups_.reset();
+  }
   record.alert = {version, std::move(*alert)};
   record.opened_at = from_unix_ms(opening.unix_ms());
   record.settings_time_us =
@@ -109,13 +114,14 @@ void IncidentCatalog::apply_opening(const wire::IncidentRegister::Opening& openi
   record.parent_id = opened.parent_id();
   record.is_aggregate = opened.is_aggregate();
   if (opened.sole_member_asn() != 0) record.sole_member = Asn{opened.sole_member_asn()};
-  if (!record.closure) open_ids_.insert(record.id);
+  if (!record.closure) open_ids_.emplace(record.alert->value.filter.destination, record.id);
 }
 
 void IncidentCatalog::apply_close(const wire::IncidentRegister::Close& close, Version version,
                                   IncidentRecord& primary) {
   const auto close_record = [&](IncidentRecord& record, Closure closure) {
-    open_ids_.erase(record.id);
+    open_ids_.erase({record.filter.destination, record.id});
+    mark_changed(record);
     if (record.closure && record.closure->version <= version) return;
     if (record.closure) closings_.erase({record.closure->version, record.id});
     record.closure = {version, std::move(closure)};
@@ -141,8 +147,8 @@ void IncidentCatalog::remove_record(const std::string& id) {
   for (const std::string& merged_id : record.mapped().closed_merged_ids) {
     if (find_record(merged_id) == nullptr) records_.erase(merged_id);
   }
-  open_ids_.erase(id);
-  groups_.reset();
+  open_ids_.erase({record.mapped().filter.destination, id});
+  if (groups_ && groups_->primaries_by_id.contains(id)) groups_.reset();
 }
 
 void IncidentCatalog::apply_event(const wire::Event& event) {
@@ -224,68 +230,8 @@ void IncidentCatalog::mark_history_verified() {
 }
 
 void IncidentCatalog::mark_record_verified(const std::string& id) {
-  if (!is_history_verified_ && !std::exchange(get_record(id).is_verified, true)) groups_.reset();
-}
-
-const IncidentCatalog::Groups& IncidentCatalog::get_groups() const {
-  if (groups_) return *groups_;
-  std::vector<const IncidentRecord*> records;
-  records.reserve(open_ids_.size());
-  for (const std::string& id : open_ids_) records.push_back(&records_.at(id));
-  // A filter sorts before those that it covers. Orders carry the primary's id, and a close at
-  // another replica may not list the id of a refused alert.
-  std::ranges::stable_sort(records, [&](const IncidentRecord* left, const IncidentRecord* right) {
-    if (const auto order = left->filter <=> right->filter; order != 0) return order < 0;
-    return std::tuple(left->sole_member, !is_verified(*left), left->is_refused,
-                      left->alert->version) < std::tuple(right->sole_member, !is_verified(*right),
-                                                         right->is_refused, right->alert->version);
-  });
-
-  Groups& groups = groups_.emplace();
-  std::vector<const IncidentRecord*> enclosing;  // Only primaries.
-  std::vector<const IncidentRecord*> enclosing_records;
-  for (const IncidentRecord* record : records) {
-    const TrafficFilter& filter = record->filter;
-    std::erase_if(enclosing, [&](const IncidentRecord* primary) {
-      return !primary->filter.destination.contains(filter.destination);
-    });
-    while (!enclosing_records.empty() &&
-           !enclosing_records.back()->filter.destination.contains(filter.destination)) {
-      enclosing_records.pop_back();
-    }
-    const auto get_covering_version = [&](const IncidentRecord* primary) {
-      Version earliest{UINT64_MAX, UINT64_MAX};
-      for (const IncidentRecord* outer : enclosing_records) {
-        if (!outer->covers(*record) || groups.primaries_by_id.at(outer->id) != primary) continue;
-        const bool needs_widening =
-            outer->widening_version && !covers_target(outer->alert->value.filter, filter);
-        earliest =
-            std::min(earliest, needs_widening ? *outer->widening_version : outer->alert->version);
-      }
-      return earliest;
-    };
-    // The one that covered it first, so that a later alert takes no record out of its incident.
-    auto primary = enclosing.end();
-    for (auto other = enclosing.begin(); other != enclosing.end(); ++other) {
-      if ((*other)->covers(*record) && (is_verified(**other) || !is_verified(*record)) &&
-          (primary == enclosing.end() ||
-           get_covering_version(*other) < get_covering_version(*primary))) {
-        primary = other;
-      }
-    }
-    enclosing_records.push_back(record);
-    if (primary == enclosing.end()) {
-      enclosing.push_back(record);
-      groups.primaries.push_back(record);
-      groups.primaries_by_id[record->id] = record;
-    } else {
-      groups.primaries_by_id[record->id] = *primary;
-      groups.merged_ids[(*primary)->id].insert(record->id);
-    }
-  }
-  groups.records = std::move(records);
-  assign_targets(groups);
-  return groups;
+  if (!is_history_verified_ && !std::exchange(get_record(id).is_verified, true))
+    mark_changed(get_record(id));
 }
 
 const IncidentRecord* IncidentCatalog::find_primary(const std::string& id) const {

@@ -221,8 +221,6 @@ class IncidentCatalog {
     std::map<std::string, std::set<std::string>> merged_ids;  // By the primary's id.
     std::map<std::string, std::set<std::string>> served_ids;  // By the target's id.
     std::map<std::string, std::vector<const IncidentRecord*>> overlapping_records;  // By id.
-    // The earliest `settings_time_us` of each target's open records. Filled on first use.
-    std::map<TargetKey, uint64_t> settings_times_us;
   };
 
   void apply_opening(const wire::IncidentRegister::Opening& opening, Version version,
@@ -233,7 +231,14 @@ class IncidentCatalog {
   bool keeps_findings(const IncidentRecord& record) const;
   void remove_old_findings();
   IncidentRecord& get_record(const std::string& id);
+  void mark_changed(const IncidentRecord& record);
   const Groups& get_groups() const;
+  // Groups the open records within `destination`, which no open record's destination contains.
+  void update_groups(const Prefix& destination) const;
+  Groups build_groups(std::vector<const IncidentRecord*> records) const;
+  std::span<const IncidentRecord* const> list_records_at(const Prefix& destination) const;
+  // The open records whose destinations contain `destination`, in the order of Groups::records.
+  std::vector<const IncidentRecord*> list_enclosing_records(const Prefix& destination) const;
   void assign_targets(Groups& groups) const;
   static void index_overlapping_records(Groups& groups);
   bool is_ended(const IncidentRecord& record) const;
@@ -242,10 +247,12 @@ class IncidentCatalog {
 
   TargetTable target_table_;
   std::map<std::string, IncidentRecord> records_;
-  std::set<std::string> open_ids_;
+  std::set<std::pair<Prefix, std::string>> open_ids_;   // With their destinations.
   std::set<std::pair<Version, std::string>> closings_;  // Of the closed primaries.
   bool is_history_verified_ = false;
-  mutable std::optional<Groups> groups_;  // Cache of the open records' grouping.
+  // Records affect each other only if their destinations overlap, so a change regroups only those.
+  mutable std::optional<Groups> groups_;
+  mutable std::set<Prefix> changed_destinations_;  // Since `groups_` was updated.
 };
 
 }  // namespace bifrost

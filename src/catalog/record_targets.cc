@@ -76,9 +76,10 @@ bool IncidentCatalog::lacks_record(const TargetEntry& alert) const {
   const auto known = records_.find(alert.value.alert().incident_id());
   return (known == records_.end() || (!known->second.alert && !known->second.closure)) &&
          !target_table_.is_ended(filter, alert.version) && !is_ended_by_repeated_close(alert) &&
-         std::ranges::none_of(get_open_records(), [&](const IncidentRecord* record) {
-           return !record->sole_member && record->covers_traffic(filter);
-         });
+         std::ranges::none_of(list_enclosing_records(filter.destination),
+                              [&](const IncidentRecord* record) {
+                                return !record->sole_member && record->covers_traffic(filter);
+                              });
 }
 
 // A setting belongs to the open records of its target. One that followed the close of its target
@@ -96,19 +97,13 @@ bool IncidentCatalog::is_in_effect(const TargetEntry& setting, const IncidentRec
       covers_target(setting.target.filter, record.filter)) {
     return true;
   }
-  const std::vector<const IncidentRecord*>& records = get_open_records();
-  std::map<TargetKey, uint64_t>& times_us = groups_->settings_times_us;
-  if (times_us.empty()) {
-    for (const IncidentRecord* other : records) {
-      for (const TrafficFilter& filter : {other->filter, other->alert->value.filter}) {
-        uint64_t& time_us =
-            times_us.try_emplace({filter, other->sole_member}, UINT64_MAX).first->second;
-        time_us = std::min(time_us, other->settings_time_us);
-      }
-    }
-  }
-  const auto time_us = times_us.find(setting.target);
-  return time_us != times_us.end() && setting.version.time_us >= time_us->second;
+  const TargetKey& target = setting.target;
+  return std::ranges::any_of(
+      list_records_at(target.filter.destination), [&](const IncidentRecord* other) {
+        return other->sole_member == target.sole_member &&
+               (other->filter == target.filter || other->alert->value.filter == target.filter) &&
+               setting.version.time_us >= other->settings_time_us;
+      });
 }
 
 TargetTable::Entries IncidentCatalog::list_settings(const IncidentRecord& record,

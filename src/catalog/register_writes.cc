@@ -24,6 +24,7 @@ class WriteBuilder {
     if (change_.has_link_override()) {
       wire::TargetRegister value;
       *value.mutable_link_override() = change_.link_override();
+      value.set_actor(event_.actor());
       add_target_write(get_scope(), std::move(value));
     }
     if (change_.covers_all_vectors()) flag.set_covers_all_vectors(true);
@@ -103,6 +104,7 @@ class WriteBuilder {
     wire::TargetRegister value;
     wire::TargetRegister::Rate& rate = *value.mutable_operator_rate();
     if (change_.has_tolerated_pps()) rate.set_pps(change_.tolerated_pps());
+    value.set_actor(event_.actor());
     add_target_write(get_scope(), std::move(value));
   }
 

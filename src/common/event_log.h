@@ -59,6 +59,8 @@ class EventLog {
   virtual bool has_caught_up() const = 0;
   // False while the disk started empty or from a backup and no process has caught up on it since.
   virtual bool is_verified() const = 0;
+  // Of the events up to this logical time, subscribers have seen only those that affect the state.
+  virtual uint64_t get_checkpoint_time() const { return 0; }
   // True until the first catch-up has succeeded or timed out.
   bool is_starting() const { return !has_caught_up() && get_state() == HistoryState::kCatchingUp; }
 };

@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kMaxPendingAlerts = 4096;
 constexpr size_t kMaxQueuedAlertCount = 16'384;
 constexpr Duration kInferenceTimeout = 1s;
+// Each pass builds the views of the alerts that still wait, so the events of a burst share one.
+constexpr Duration kReplyGapPerAlert = 100us;
 constexpr Duration kIsolationTimeout = 3s;
 // Just above the time for which the event log and the registers wait for another node.
 constexpr Duration kStorageTimeout = 2500ms;
@@ -193,10 +195,13 @@ void AlertHandler::confirm_alert(const std::shared_ptr<PendingAlert>& pending, b
 }
 
 void AlertHandler::schedule_replies() {
-  if (pending_alerts_.empty()) return;
-  reply_timer_ = loop_.schedule(0s, [this] {
+  if (pending_alerts_.empty() || std::exchange(has_scheduled_replies_, true)) return;
+  const TimePoint now = loop_.now();
+  reply_timer_ = loop_.schedule(std::max(now, earliest_reply_time_) - now, [this] {
+    has_scheduled_replies_ = false;
     lifecycle_.reconcile_records();
     reply_to_alerts();
+    earliest_reply_time_ = loop_.now() + kReplyGapPerAlert * std::ssize(pending_alerts_);
   });
 }
 

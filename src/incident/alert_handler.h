@@ -62,6 +62,8 @@ class AlertHandler {
   // Of the latest event of a repeated alert, by the joined record's id and the alert's filter.
   std::map<std::pair<std::string, TrafficFilter>, TimePoint> repeat_times_;
   std::vector<std::shared_ptr<PendingAlert>> pending_alerts_;
+  bool has_scheduled_replies_ = false;
+  TimePoint earliest_reply_time_ = TimePoint::min();
   Timer reply_timer_;
 };
 

@@ -20,6 +20,7 @@ IncidentStore::IncidentStore(EventLoop& loop, RegisterStore& registers, EventLog
   registers.subscribe(kIncidentKeyPrefix, [this](std::span<const wire::Register> changes) {
     std::set<std::string> closed_ids;
     for (const wire::Register& change : changes) {
+      expect_event(change);
       if (const IncidentRecord* closed = catalog_.apply_incident_register(change))
         closed_ids.insert(closed->id);
     }
@@ -29,15 +30,24 @@ IncidentStore::IncidentStore(EventLoop& loop, RegisterStore& registers, EventLog
     handlers_.on_record_change();
   });
   registers.subscribe(kTargetKeyPrefix, [this](std::span<const wire::Register> changes) {
-    for (const wire::Register& change : changes)
+    for (const wire::Register& change : changes) {
+      expect_event(change);
       handlers_.on_target_register(change.key(), catalog_.apply_target_register(change));
+    }
   });
   log.subscribe([this](const wire::Event& event) {
     if (!event.has_incident()) return;
+    is_importing_ = true;
     importer_.import_event(event);
+    is_importing_ = false;
+    restorer_.confirm_event(event);
     catalog_.apply_event(event);
     if (event.incident().has_closed()) handlers_.on_record_change();
   });
+}
+
+void IncidentStore::expect_event(const wire::Register& change) {
+  if (!is_writing_ && !is_importing_) restorer_.expect_event(change);
 }
 
 Result<const IncidentRecord*> IncidentStore::find_incident(const std::string& id) const {

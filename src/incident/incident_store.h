@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "catalog/audit_restorer.h"
 #include "catalog/event_importer.h"
 #include "catalog/register_writes.h"
 #include "common/event_loop.h"
@@ -23,6 +24,7 @@ class IncidentStore {
     // `entry` is null for a deleted register.
     std::function<void(const std::string& key, const TargetEntry* entry)> on_target_register;
     std::function<void()> on_record_change;
+    std::function<bool()> restores_audit_records;  // True at one of the replicas.
   };
 
   // Subscribes to `registers` and `log`. Construct before the loop runs.
@@ -67,6 +69,7 @@ class IncidentStore {
 
  private:
   wire::Event make_event(wire::IncidentEvent change, const std::string& actor) const;
+  void expect_event(const wire::Register& change);
   void delete_old_target_registers();
 
   EventLoop& loop_;
@@ -75,6 +78,8 @@ class IncidentStore {
   Handlers handlers_;
   IncidentCatalog catalog_;
   EventImporter importer_{registers_, catalog_};
+  AuditRestorer restorer_{loop_, registers_, log_, catalog_, handlers_.restores_audit_records};
+  bool is_importing_ = false;
   bool is_writing_ = false;
   size_t next_pruning_size_ = 0;  // Of the target table.
 };

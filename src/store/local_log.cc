@@ -124,7 +124,7 @@ Result<wire::LogCheckpoint> LocalLog::extend_checkpoint(wire::LogCheckpoint chec
 
 Result<> LocalLog::replay(size_t recent_count) {
   BIFROST_ASSIGN(const wire::LogCheckpoint checkpoint, advance_checkpoint(recent_count));
-  logical_time_ = checkpoint.logical_time();
+  logical_time_ = checkpoint_time_ = checkpoint.logical_time();
   for (const auto& writer : checkpoint.writers()) {
     positions_.set_sequence(writer.writer_id(), writer.sequence());
     first_logical_times_[writer.writer_id()] = writer.first_logical_time();

@@ -70,6 +70,7 @@ class LocalLog {
   bool is_verified() { return storage_.is_verified(); }
   void mark_verified();
 
+  uint64_t get_checkpoint_time() const { return checkpoint_time_; }  // See EventLog.
   uint64_t get_writer_id() const { return writer_id_; }
   const LogPositions& get_positions() const { return positions_; }
   // Includes the events that only the subscribers have received.
@@ -113,6 +114,7 @@ class LocalLog {
   uint64_t writer_id_;
   // Replicas store a writer's events without holes, so an unreadable one would block the new ones.
   bool needs_new_writer_id_ = false;
+  uint64_t checkpoint_time_ = 0;
   uint64_t logical_time_ = 0;
   uint64_t order_time_us_ = 0;
   LogPositions positions_;

@@ -36,6 +36,7 @@ class ReplicatedLog final : public EventLog {
   const std::optional<Error>& get_write_error() const { return local_log_.get_write_error(); }
   void subscribe(EventHandler handler) override { local_log_.subscribe(std::move(handler)); }
   HistoryState get_state() const override;
+  uint64_t get_checkpoint_time() const override { return local_log_.get_checkpoint_time(); }
   bool has_caught_up() const override { return has_caught_up_; }
   bool is_verified() const override { return was_verified_ || has_caught_up_; }
 

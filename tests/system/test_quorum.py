@@ -5,7 +5,7 @@ from pathlib import Path
 
 from support.enforcement import INGRESS_ASN, list_leases, wait_for_leases
 from support.lab import send_request, wait_until
-from support.scenarios import make_alert, make_chain, make_flood
+from support.scenarios import VICTIM, VICTIM_ASN, make_alert, make_chain, make_flood
 
 
 def start_limited_flood(start_lab, manager_count=2):
@@ -92,3 +92,31 @@ def test_enforcer_replaces_a_corrupt_register_file(start_lab):
     assert enforcer.read_metrics()["bifrost_register_read_errors_total"] == 1
     second.kill()
     assert first.request("DELETE", path).status == 200
+
+
+def test_only_manager_restores_the_audit_records_of_confirmed_changes(start_lab):
+    scenario = make_chain(flows=[make_flood()])
+    scenario["networks"][0]["manager_count"] = 1
+    lab = start_lab(scenario)
+    manager = lab.get_manager(VICTIM_ASN)
+    alert = {"destination": VICTIM, "vector": "tcp_syn"}
+    path = "/v1/incidents/" + manager.request("POST", "/v1/incidents", alert).body["id"]
+    wait_until(lambda: manager.get(path)["ingress"])
+    lift = {"asn": INGRESS_ASN, "link": "b-edge", "mode": "lifted"}
+    assert manager.request("PATCH", path, {"tolerated_pps": 700}).status == 200
+    assert manager.request("POST", path + "/overrides", lift).status == 200
+    assert manager.request("DELETE", path).status == 200
+
+    def read_changes():
+        fields = ("action", "actor", "incident_id", "destination", "tolerated_pps", "override")
+        records = manager.get("/v1/audit")["records"]
+        changes = [record for record in records if record["actor"] != "system"]
+        return sorted(str([record.get(field) for field in fields]) for record in changes)
+
+    expected_changes = read_changes()
+    assert len(expected_changes) == 4
+    manager.kill()
+    shutil.rmtree(manager.data_directory)
+    manager.restart()
+    manager.wait_until_ready()
+    wait_until(lambda: read_changes() == expected_changes, timeout_s=20)
