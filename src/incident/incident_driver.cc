@@ -44,6 +44,7 @@ IncidentDriver::IncidentDriver(const DriverEnvironment& environment, IncidentSet
                  environment.probes.get_links(), settings_, [this] { handle_order_outcome(); }) {
   for (const Link& link : environment.probes.get_links())
     has_probes_ |= link.probe || link.is_sampled;
+  lease_controller_.set_renewal_batcher(environment.renewal_batcher);
   update_settings(std::move(settings));
   schedule_step(loop_.now());
 }
@@ -113,7 +114,7 @@ void IncidentDriver::run_step() {
 
   SampleStream& stream = *std::ranges::min(
       streams_.all, {}, [&](const auto* each) { return scheduler_.get_due_time(*each); });
-  const TimePoint status_round_time = scheduler_.get_status_round_time();
+  const TimePoint status_round_time = get_status_round_time();
   TimePoint round_time = std::max(
       {scheduler_.get_earliest_round_time(), sampling_deadline_, scheduler_.get_due_time(stream)});
   if (now >= round_time && yields_to_first_rounds(stream)) round_time = now + kPollInterval;

@@ -9,6 +9,7 @@
 #include "incident/findings/entry_record.h"
 #include "incident/findings/flow_link_record.h"
 #include "incident/findings/incident_view.h"
+#include "incident/leasing/count_subscriptions.h"
 #include "incident/leasing/lease_controller.h"
 #include "incident/leasing/redirect_controller.h"
 #include "incident/planning/aggregate_scope.h"
@@ -80,7 +81,10 @@ class IncidentDriver {
 
   void start_round(SampleStream& stream, const WeightedSamples& batch);
   bool resume_round();
+  void update_subscriptions();
+  TimePoint get_status_round_time() const;
   void start_status_round();
+  void handle_pushed_counts(std::span<const RoundOutcome> outcomes, bool has_change);
   RoundRequest build_request(bool has_priority) const;
   bool may_send_limit_request() const;
   void record_round_start(SampleStream& stream);
@@ -116,6 +120,8 @@ class IncidentDriver {
   RoundSender rounds_{loop_, environment_.requester, environment_.roster, environment_.local_asn};
   LeaseController lease_controller_;
   const LeaseSet& leases_ = lease_controller_.get_lease_set();
+  CountSubscriptions subscriptions_{loop_, environment_.count_receiver, environment_.local_asn,
+                                    std::bind_front(&IncidentDriver::handle_pushed_counts, this)};
   RedirectController redirects_;
   AggregateScope aggregate_scope_{settings_, counts_, leases_};
   EnclosingRules enclosing_rules_{settings_, counts_, leases_};

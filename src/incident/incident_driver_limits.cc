@@ -69,15 +69,6 @@ wire::IncidentFindings IncidentDriver::get_findings() const {
   return findings;
 }
 
-void IncidentDriver::start_status_round() {
-  // Renewals depend on status rounds, so overload must not shed them first.
-  RoundRequest request = build_request(true);
-  request.members = scheduler_.get_status_members();
-  scheduler_.record_status_round_start();
-  rounds_.send_status_query(std::move(request),
-                            std::bind_front(&IncidentDriver::handle_status_outcome, this));
-}
-
 void IncidentDriver::schedule_plan() {
   if (std::exchange(is_plan_scheduled_, true)) return;
   plan_timer_ = loop_.schedule(kPlanDelay, [this] {
@@ -107,7 +98,8 @@ void IncidentDriver::handle_order_outcome() {
 void IncidentDriver::record_reports(const RoundOutcome& outcome) {
   redirects_.record_reports(outcome);
   for (const auto& [asn, report] : outcome.reports) {
-    lease_controller_.record_report(asn, report, outcome.query_time);
+    // A member that a survey has excluded sends an empty one.
+    if (report.ByteSizeLong() > 0) lease_controller_.record_report(asn, report, outcome.query_time);
   }
   for (const UnreachedMember& member : outcome.unreached) {
     if (member.failure && member.failure->reason == wire::FAILURE_REASON_REFUSED) {
@@ -115,6 +107,7 @@ void IncidentDriver::record_reports(const RoundOutcome& outcome) {
     }
   }
   counts_.record_outcome(outcome);
+  subscriptions_.record_outcome(outcome);
   flow_record_.record_outcome(outcome, make_count_finder(), victim_.offered_pps);
   confirmer_.record_outcome(outcome);
   enclosing_rules_.update_signature_matches(loop_.now());
@@ -199,6 +192,7 @@ bool IncidentDriver::reconcile_limits(const SampleStream* logged_stream) {
   if (callbacks_.is_suspended()) return has_new_name;
   redirects_.send_orders(!callbacks_.may_lack_close());
   lease_controller_.send_orders(plan.limits, !callbacks_.may_lack_close());
+  update_subscriptions();
   return has_new_name;
 }
 

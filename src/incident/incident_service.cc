@@ -8,6 +8,8 @@ namespace {
 
 constexpr size_t kMaxLinkOverrideCount = 1024;
 constexpr Duration kUpdateInterval = 200ms;
+// An update visits each open record, so the changes of a burst share one.
+constexpr Duration kUpdateGapPerRecord = 200us;
 constexpr Duration kMaxRemoteAlertAge = 5s;
 
 tl::unexpected<Error> make_changed_error(const IncidentRecord& incident) {
@@ -15,6 +17,12 @@ tl::unexpected<Error> make_changed_error(const IncidentRecord& incident) {
                     "incident {} was changed after this request was prepared; send it again if it "
                     "still applies",
                     incident.id);
+}
+
+bool is_first_manager(const Roster& roster, const NodeId& node) {
+  const Member* member = roster.find_member(node.asn);
+  return member != nullptr && !member->managers.empty() &&
+         member->managers.front().name == node.name;
 }
 
 }  // namespace
@@ -26,9 +34,15 @@ IncidentService::IncidentService(EventLoop& loop, Transport& transport, Register
       store_(loop, registers, log,
              {[this](const IncidentRecord& primary) { lifecycle_.handle_close(primary); },
               std::bind_front(&IncidentService::handle_target_register, this),
-              [this] { schedule_update(0s); }}),
-      supervisor_({loop, roster, requester, probes, transport.get_local_node().asn}, transport, log,
-                  catalog_,
+              [this] { schedule_update(0s); },
+              [&roster, node = transport.get_local_node()] {
+                return is_first_manager(*roster.get(), node);
+              }}),
+      count_receiver_(loop, transport),
+      renewal_batcher_(loop, requester),
+      supervisor_({loop, roster, requester, probes, transport.get_local_node().asn,
+                   &count_receiver_, &renewal_batcher_},
+                  transport, log, catalog_,
                   [this] {
                     alerts_.schedule_replies();
                     if (supervisor_.has_final_counts()) schedule_update(kUpdateInterval);
@@ -183,24 +197,23 @@ void IncidentService::reply_to_change(const Result<>& result, const std::string&
   if (!result) return post_change_result(loop_, std::move(on_done), tl::unexpected(result.error()));
   if (!on_done) return;
   store_.confirm_changes([this, id, on_done](const Result<Durability>& durability) {
-    on_done(store_.find_incident(id).and_then(
-        [&](const IncidentRecord* incident) -> Result<IncidentChange> {
-          IncidentView view = build_incident_view(store_, supervisor_, *incident, false);
-          if (view.is_closing) {
-            return make_error(ErrorCode::kUnavailable,
-                              "the limits of incident {} are being withdrawn, but this replica "
-                              "could not store the close: {}",
-                              incident->id,
-                              durability ? "its disk is behind" : durability.error().message);
-          }
-          if (!durability) {
-            return make_error(durability.error().code,
-                              "the change of incident {} is applied, but not stored here: {}",
-                              incident->id, durability.error().message);
-          }
-          return IncidentChange{std::move(view), false, durability->copy_count,
-                                durability->outcome};
-        }));
+    on_done(store_.find_incident(id).and_then([&](const IncidentRecord* incident)
+                                                  -> Result<IncidentChange> {
+      IncidentView view = build_incident_view(store_, supervisor_, *incident, false);
+      if (view.is_closing) {
+        return make_error(ErrorCode::kUnavailable,
+                          "the limits of incident {} are being withdrawn, but this replica "
+                          "could not store the close: {}",
+                          incident->id,
+                          durability ? "its disk is behind" : durability.error().message);
+      }
+      if (!durability) {
+        return make_error(durability.error().code,
+                          "the change of incident {} is applied, but not stored here: {}",
+                          incident->id, durability.error().message);
+      }
+      return IncidentChange{std::move(view), false, durability->copy_count, durability->outcome};
+    }));
   });
 }
 
@@ -263,15 +276,18 @@ void IncidentService::record_remote_alerts() {
 }
 
 void IncidentService::schedule_update(Duration delay) {
-  const TimePoint time = loop_.now() + delay;
+  const TimePoint time = std::max(loop_.now() + delay, earliest_update_time_);
   if (update_time_ && *update_time_ <= time) return;
   update_time_ = time;
-  update_timer_ = loop_.schedule(delay, [this] { update_incidents(); });
+  update_timer_ = loop_.schedule(time - loop_.now(), [this] { update_incidents(); });
 }
 
 void IncidentService::update_incidents() {
   static auto& open_gauge = get_gauge("incidents_open", "Open incidents.");
   update_time_.reset();
+  earliest_update_time_ =
+      loop_.now() +
+      std::min(kUpdateInterval, kUpdateGapPerRecord * std::ssize(catalog_.get_open_records()));
   detector_holds_.update_holds();
   lifecycle_.verify_records();
   record_remote_alerts();

@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "incident/alert_handler.h"
+#include "incident/leasing/count_receiver.h"
+#include "incident/leasing/renewal_batcher.h"
 #include "trace/requester.h"
 
 namespace bifrost {
@@ -66,6 +68,7 @@ class IncidentService {
   const std::vector<PrefixSettings>& get_prefix_settings() const {
     return supervisor_.get_prefix_settings();
   }
+  CountReceiver& get_count_receiver() { return count_receiver_; }
 
  private:
   Result<const IncidentRecord*> find_changeable_incident(const std::string& id) const;
@@ -90,6 +93,8 @@ class IncidentService {
   EventLoop& loop_;
   IncidentStore store_;
   const IncidentCatalog& catalog_ = store_.get_catalog();
+  CountReceiver count_receiver_;
+  RenewalBatcher renewal_batcher_;
   IncidentSupervisor supervisor_;
   DetectorHolds detector_holds_;
   IncidentContext context_;
@@ -97,6 +102,7 @@ class IncidentService {
   AlertHandler alerts_{context_, lifecycle_};
   std::set<std::string> remote_alert_keys_;  // Of the alerts of other replicas since the update.
   std::optional<TimePoint> update_time_;
+  TimePoint earliest_update_time_ = TimePoint::min();
   Timer update_timer_;
 };
 

@@ -143,16 +143,25 @@ bool DecisionTable::add_closed_incident(const Incident& incident,
     // The first time is kept, so that a replayed order cannot move a close past a new alert.
     if (entry->second || !operator_close) return false;
     entry->second = operator_close;
-    return true;
+  } else {
+    std::deque<std::string>& incident_ids = closing_orders_[incident.first];
+    negated_close_counts_.erase({-std::ssize(incident_ids), incident.first});
+    incident_ids.push_back(incident.second);
+    negated_close_counts_.emplace(-std::ssize(incident_ids), incident.first);
   }
-  closing_orders_[incident.first].push_back(incident.second);
-  if (closed_incidents_.size() > kMaxClosedIncidentCount) {
-    auto& [requester, incident_ids] = *std::ranges::max_element(
-        closing_orders_, {}, [](const auto& entry) { return entry.second.size(); });
-    closed_incidents_.erase({requester, incident_ids.front()});
-    incident_ids.pop_front();
-  }
+  if (operator_close) operator_closes_.insert(operator_close->filter.destination, incident);
+  if (closed_incidents_.size() > kMaxClosedIncidentCount) evict_closed_incident();
   return true;
+}
+
+void DecisionTable::evict_closed_incident() {
+  const auto [negated_count, requester] =
+      negated_close_counts_.extract(negated_close_counts_.begin()).value();
+  negated_close_counts_.emplace(negated_count + 1, requester);
+  std::deque<std::string>& incident_ids = closing_orders_.at(requester);
+  const auto oldest = closed_incidents_.extract({requester, incident_ids.front()});
+  if (oldest.mapped()) operator_closes_.erase(oldest.mapped()->filter.destination, oldest.key());
+  incident_ids.pop_front();
 }
 
 std::ranges::subrange<DecisionTable::OperatorDecisions::const_iterator>
@@ -312,14 +321,12 @@ std::vector<std::string> DecisionTable::select_decided_incidents(
 }
 
 bool DecisionTable::has_close_after(Asn requester, const TimedFilter& alert) const {
-  for (auto entry = closed_incidents_.lower_bound({requester, ""});
-       entry != closed_incidents_.end() && entry->first.first == requester; ++entry) {
-    const std::optional<TimedFilter>& close = entry->second;
-    if (close && close->time > alert.time && bifrost::contains(close->filter, alert.filter)) {
-      return true;
-    }
-  }
-  return false;
+  return std::ranges::any_of(operator_closes_.find_overlapping(alert.filter.destination),
+                             [&](const Incident& incident) {
+                               const TimedFilter& close = *closed_incidents_.at(incident);
+                               return incident.first == requester && close.time > alert.time &&
+                                      bifrost::contains(close.filter, alert.filter);
+                             });
 }
 
 std::vector<wire::Decision> DecisionTable::list_decisions(TimePoint now) const {

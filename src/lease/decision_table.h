@@ -27,6 +27,7 @@
 #include <vector>
 
 #include "lease/lease.h"
+#include "lease/prefix_multimap.h"
 #include "lease/rule_scope.h"
 #include "lease/timed_filter.h"
 #include "proto/enforcer.pb.h"
@@ -52,6 +53,7 @@ class DecisionTable {
   bool has_shared_rules(const LinkId& left, const LinkId& right) const;
   bool contains(const wire::Decision& decision) const;
   bool has_revocation(Asn requester, uint64_t logical_time) const;
+  bool has_operator_decision(Asn requester) const { return !find_decisions(requester).empty(); }
   bool is_closed(Asn requester, const std::string& incident_id) const {
     return closed_incidents_.contains({requester, incident_id});
   }
@@ -109,13 +111,16 @@ class DecisionTable {
   bool has_unrelated_revocation(const Lease& lease, const Lease& approved, TimePoint now) const;
   bool update_hold(Scope& scope) const;
   void evict_decision();
+  void evict_closed_incident();
   bool add_closed_incident(const Incident& incident,
                            const std::optional<TimedFilter>& operator_close);
 
   OperatorDecisions operator_decisions_;
   std::map<Incident, std::optional<TimedFilter>> closed_incidents_;  // With the operator's close.
   std::map<Asn, std::deque<std::string>> closing_orders_;
-  std::map<std::string, LinkGroups> router_links_;  // By enforcer name.
+  std::set<std::pair<int, Asn>> negated_close_counts_;  // The sizes of `closing_orders_`.
+  PrefixMultimap<Incident> operator_closes_;            // By destination.
+  std::map<std::string, LinkGroups> router_links_;      // By enforcer name.
   uint64_t latest_logical_time_ = 0;
   std::optional<Duration> hold_duration_;  // Absent: each decision has its own.
 };

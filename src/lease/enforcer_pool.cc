@@ -6,6 +6,7 @@
 #include "common/protocol_limits.h"
 #include "lease/collect_results.h"
 #include "lease/peer_scope.h"
+#include "trace/count_subscription.h"
 
 namespace bifrost {
 namespace {
@@ -27,6 +28,19 @@ std::string describe_missing_link(const Link& link, const wire::EnforcerStatus& 
     return "";
   return fmt::format("link {} cannot be limited; add it to dataplane.{} the enforcer", link.id,
                      status.is_router_wide() ? "scopes and restart" : "links and reload");
+}
+
+// False for a renewal, and for drops that continue at their rate.
+bool changes_report(const LeaseCopy* previous, const wire::LeaseStatus& status) {
+  if (previous == nullptr) return true;
+  const wire::LeaseStatus& old = previous->status;
+  return old.state() != status.state() || old.limit().rate_pps() != status.limit().rate_pps() ||
+         old.limit().classes().verified_pps() != status.limit().classes().verified_pps() ||
+         old.limit().classes().retransmitted_pps() !=
+             status.limit().classes().retransmitted_pps() ||
+         (old.dropped_packet_count() == 0 && status.dropped_packet_count() > 0) ||
+         old.hidden_drops().has_rate_pps() != status.hidden_drops().has_rate_pps() ||
+         is_rate_change({old.hidden_drops().rate_pps()}, {status.hidden_drops().rate_pps()});
 }
 
 }  // namespace
@@ -74,16 +88,18 @@ EnforcerPool::Enforcer& EnforcerPool::find_or_add_enforcer(const std::string& na
 }
 
 bool EnforcerPool::is_required(const Enforcer& enforcer) const {
-  return !enforcer.links.empty() || std::ranges::any_of(enforcer.leases, [&](const auto& entry) {
-    return holds_live_lease(enforcer, entry.first);
-  });
+  return !enforcer.links.empty() ||
+         std::ranges::any_of(enforcer.leases.get_copies(), [&](const auto& entry) {
+           return holds_live_lease(enforcer, entry.first);
+         });
 }
 
 void EnforcerPool::begin_whole_table(Enforcer& enforcer, const wire::EnforcerStatus& status) {
   enforcer.view.is_connected = true;
   enforcer.has_sent_whole_table = true;
-  enforcer.leases.merge(enforcer.unlisted_leases);
-  enforcer.unlisted_leases = std::exchange(enforcer.leases, {});
+  LeaseCopies::Map copies = enforcer.leases.take_copies();
+  copies.merge(enforcer.unlisted_leases);
+  enforcer.unlisted_leases = std::move(copies);
   enforcer.channel->send_all_decisions();
   for (const auto& [lease_id, count] : status.final_drop_counts()) {
     enforcer.final_drop_counts.set_count(lease_id, count);
@@ -101,9 +117,7 @@ void EnforcerPool::update_links() {
   }
   for (auto& [name, enforcer] : enforcers_) {
     const std::set<LinkId> previous_links = std::exchange(enforcer.links, list_links(enforcer));
-    for (LeaseCopy& copy : enforcer.leases | std::views::values) {
-      copy.has_link_moved = !enforcer.links.contains(copy.lease.match.link);
-    }
+    enforcer.leases.update_moved_links(enforcer.links);
     if (!enforcer.has_sent_whole_table) continue;
     compare_links(enforcer);
     if (enforcer.view.is_connected && enforcer.links != previous_links) {
@@ -137,8 +151,8 @@ void EnforcerPool::compare_links(Enforcer& enforcer) {
 void EnforcerPool::complete_status(const Enforcer& enforcer, TimePoint expiry,
                                    wire::LeaseStatus& status) {
   // The audit record of a lease that loses its rule keeps its last count.
-  auto copy = enforcer.leases.find(status.lease_id());
-  if (copy == enforcer.leases.end()) {
+  auto copy = enforcer.leases.get_copies().find(status.lease_id());
+  if (copy == enforcer.leases.get_copies().end()) {
     copy = enforcer.unlisted_leases.find(status.lease_id());
     if (copy == enforcer.unlisted_leases.end()) return;
   } else if (!has_rule(status.state()) && copy->second.status.has_dropped_packet_count()) {
@@ -185,39 +199,43 @@ void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus&
     enforcer.view.requester_rule_counts[Asn{asn}] = count;
   }
 
-  const TimePoint now = loop_.now();
-  const TimePoint status_time = peer.to_local_time(status.time_ns());
-  for (wire::LeaseStatus lease_status : status.leases()) {
-    Result<Lease> lease = from_wire(lease_status);
-    if (!lease) continue;
-    lease->peer_scope = from_wire(lease_status.peer_scope());
-    name_peers(enforcer, lease_status);
-    const TimePoint expiry = status_time + std::chrono::milliseconds(lease_status.expires_in_ms());
-    complete_status(enforcer, expiry, lease_status);
-    enforcer.final_drop_counts.add_status(lease_status);
-    enforcer.unlisted_leases.erase(lease->id);
-    const bool has_link_moved = find_enforcer("", lease->match.link.value) != enforcer.node.name;
-    if (is_live(lease_status.state())) {
-      LeaseCopy& copy = enforcer.leases[lease->id] = {*lease, lease_status, expiry, has_link_moved};
-      add_affected_links(enforcer, copy.status);
-    } else if (lease_status.state() == wire::LEASE_STATE_REVOKED) {
-      enforcer.leases[lease->id] = {*lease, lease_status, now + kDefaultLeaseLifetime,
-                                    has_link_moved};
-    } else {
-      enforcer.leases.erase(lease->id);
-    }
-    callbacks_.on_change(lease_status, status.is_auditor());
-  }
-  std::erase_if(enforcer.leases, [&](const auto& entry) {
-    return entry.second.expiry <= now && !is_live(entry.second.status.state());
-  });
+  for (const wire::LeaseStatus& lease_status : status.leases())
+    store_status(enforcer, lease_status, peer.to_local_time(status.time_ns()), status.is_auditor());
+  enforcer.leases.erase_ended_copies(loop_.now());
   if (is_whole_table && !status.is_restoring()) {
     for (const auto& [lease_id, copy] : std::exchange(enforcer.unlisted_leases, {})) {
       if (!is_live(copy.status.state())) continue;
       callbacks_.on_change(make_lost_status(copy.status), status.is_auditor());
     }
   }
-  if (is_whole_table) callbacks_.on_connected();
+  if (!is_whole_table) return;
+  callbacks_.on_connected();
+  callbacks_.on_report_change(std::nullopt);
+}
+
+void EnforcerPool::store_status(Enforcer& enforcer, wire::LeaseStatus status, TimePoint status_time,
+                                bool is_auditor) {
+  Result<Lease> lease = from_wire(status);
+  if (!lease) return;
+  lease->peer_scope = from_wire(status.peer_scope());
+  name_peers(enforcer, status);
+  const TimePoint expiry = status_time + std::chrono::milliseconds(status.expires_in_ms());
+  complete_status(enforcer, expiry, status);
+  enforcer.final_drop_counts.add_status(status);
+  enforcer.unlisted_leases.erase(lease->id);
+  const bool has_new_report = changes_report(enforcer.leases.find_copy(lease->id), status);
+  const bool has_link_moved = !enforcer.links.contains(lease->match.link);
+  if (is_live(status.state())) {
+    LeaseCopy copy{*lease, status, expiry, has_link_moved};
+    add_affected_links(enforcer, copy.status);
+    enforcer.leases.set_copy(std::move(copy));
+  } else if (status.state() == wire::LEASE_STATE_REVOKED) {
+    enforcer.leases.set_copy({*lease, status, loop_.now() + kDefaultLeaseLifetime, has_link_moved});
+  } else {
+    enforcer.leases.erase_copy(lease->id);
+  }
+  callbacks_.on_change(status, is_auditor);
+  if (has_new_report) callbacks_.on_report_change(get_owned_prefix(lease->match.filter));
 }
 
 void EnforcerPool::merge_decisions(Enforcer& enforcer, const wire::EnforcerStatus& status,
@@ -253,8 +271,9 @@ void EnforcerPool::handle_disconnection(Enforcer& enforcer) {
   enforcer.view.is_data_plane_ready = false;
   enforcer.view.warnings.clear();
   enforcer.final_drop_counts = {};
-  if (enforcer.links.empty()) enforcer.leases.clear();
+  if (enforcer.links.empty()) enforcer.leases = {};
   enforcer.channel->handle_disconnection();
+  callbacks_.on_report_change(std::nullopt);
 }
 
 void EnforcerPool::send_command(const std::string& enforcer_name, wire::LeaseCommand command,
@@ -404,10 +423,21 @@ std::vector<EnforcerView> EnforcerPool::list_enforcers() const {
   return views;
 }
 
-EnforcerView EnforcerPool::get_link_enforcer(const LinkId& link) const {
-  const auto entry = std::ranges::find(links_, link, &Link::id);
-  if (entry == links_.end() || entry->enforcer_name.empty()) return {};
-  return enforcers_.at(entry->enforcer_name).view;
+int64_t EnforcerPool::count_free_rules() const {
+  int64_t count = 0;
+  for (const auto& [name, enforcer] : enforcers_) {
+    if (is_required(enforcer))
+      count = std::max(count, int64_t{enforcer.view.max_rule_count} - enforcer.view.rule_count);
+  }
+  return count;
+}
+
+const EnforcerView& EnforcerPool::get_link_enforcer(const LinkId& link) const {
+  static const EnforcerView kDefaultView;
+  for (const auto& [name, enforcer] : enforcers_) {
+    if (enforcer.links.contains(link)) return enforcer.view;
+  }
+  return kDefaultView;
 }
 
 // Most members have one kind of data plane, and then the report names no link.

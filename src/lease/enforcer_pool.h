@@ -19,6 +19,7 @@
 #include "lease/enforcer_channel.h"
 #include "lease/enforcer_view.h"
 #include "lease/final_drop_counts.h"
+#include "lease/lease_copies.h"
 #include "lease/nonce_issuer.h"
 
 namespace bifrost {
@@ -32,6 +33,9 @@ class EnforcerPool {
   struct Callbacks {
     // `is_auditor` is true at one of the member's replicas.
     std::function<void(const wire::LeaseStatus& status, bool is_auditor)> on_change;
+    // A report for `prefix` has changed in more than its expiries and drop totals. Without a
+    // prefix, that holds for all reports, or for their nonces.
+    std::function<void(const std::optional<Prefix>& prefix)> on_report_change;
     std::function<void()> on_connected;  // An enforcer has sent its whole table.
     // An enforcer has passed on a decision that this replica lacked. `is_new` is false for one
     // from its whole table.
@@ -91,27 +95,30 @@ class EnforcerPool {
   // leases of a disconnected enforcer remain until they expire, as their rules do.
   std::vector<wire::LeaseStatus> list_leases(const LeasePredicate& is_selected,
                                              const std::string& enforcer_name = "") const;
+  // The same, among the leases whose owned prefix overlaps `prefix`.
+  std::vector<wire::LeaseStatus> list_overlapping_leases(const Prefix& prefix,
+                                                         const LeasePredicate& is_selected) const;
+  // The same, among the leases of one incident.
+  std::vector<wire::LeaseStatus> list_incident_leases(Asn requester, const std::string& incident_id,
+                                                      const LeasePredicate& is_selected) const;
+  size_t count_live_leases(Asn requester) const;
+  // Of the enforcer that has the most.
+  int64_t count_free_rules() const;
   // The result is valid until the next event.
   std::set<std::string_view> list_live_incident_ids(Asn requester) const;
   std::vector<EnforcerView> list_enforcers() const;
   // Returns a default view if the link has no enforcer.
-  EnforcerView get_link_enforcer(const LinkId& link) const;
+  const EnforcerView& get_link_enforcer(const LinkId& link) const;
   void add_rule_support(wire::EnforcementReport& report) const;
 
  private:
-  struct LeaseCopy {
-    Lease lease;
-    wire::LeaseStatus status;
-    TimePoint expiry;
-    bool has_link_moved = false;  // The link now has another enforcer, or none.
-  };
   struct Enforcer {
     NodeId node;
     EnforcerView view;
     std::unique_ptr<NonceIssuer> nonces;
-    std::map<std::string, LeaseCopy> leases;
+    LeaseCopies leases;
     // Missing from the whole table of an enforcer that has not read its router's rules yet.
-    std::map<std::string, LeaseCopy> unlisted_leases;
+    LeaseCopies::Map unlisted_leases;
     std::unique_ptr<EnforcerChannel> channel;
     FinalDropCounts final_drop_counts;  // Of the current connection.
     std::vector<std::string> missing_link_warnings;
@@ -123,6 +130,11 @@ class EnforcerPool {
   };
 
   void handle_status(Enforcer& enforcer, const wire::EnforcerStatus& status);
+  void store_status(Enforcer& enforcer, wire::LeaseStatus status, TimePoint status_time,
+                    bool is_auditor);
+  void add_selected_lease(const Enforcer& enforcer, const LeaseCopy& copy,
+                          const LeasePredicate& is_selected,
+                          std::vector<wire::LeaseStatus>& leases) const;
   std::set<LinkId> list_links(const Enforcer& enforcer) const;
   Enforcer& find_or_add_enforcer(const std::string& name);
   bool is_required(const Enforcer& enforcer) const;

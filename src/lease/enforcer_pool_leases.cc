@@ -8,9 +8,8 @@
 namespace bifrost {
 
 bool EnforcerPool::holds_live_lease(const Enforcer& enforcer, const std::string& lease_id) const {
-  const auto entry = enforcer.leases.find(lease_id);
-  return entry != enforcer.leases.end() && is_live(entry->second.status.state()) &&
-         entry->second.expiry > loop_.now();
+  const LeaseCopy* copy = enforcer.leases.find_copy(lease_id);
+  return copy != nullptr && is_live(copy->status.state()) && copy->expiry > loop_.now();
 }
 
 bool EnforcerPool::is_superseded(const LeaseCopy& copy) const {
@@ -43,20 +42,19 @@ std::string EnforcerPool::find_enforcer(const std::string& lease_id,
                                         const std::string& link) const {
   std::string previous_holder;
   for (const auto& [name, enforcer] : enforcers_) {
-    const auto copy = enforcer.leases.find(lease_id);
-    if (copy == enforcer.leases.end()) continue;
-    if (!copy->second.has_link_moved) return name;
-    if (copy->second.expiry > loop_.now()) previous_holder = name;
+    const LeaseCopy* copy = enforcer.leases.find_copy(lease_id);
+    if (copy == nullptr) continue;
+    if (!copy->has_link_moved) return name;
+    if (copy->expiry > loop_.now()) previous_holder = name;
   }
-  if (!previous_holder.empty()) return previous_holder;
-  const auto entry = std::ranges::find(links_, LinkId{link}, &Link::id);
-  return entry == links_.end() ? "" : entry->enforcer_name;
+  return previous_holder.empty() ? get_link_enforcer({link}).name : previous_holder;
 }
 
 std::vector<std::string> EnforcerPool::list_previous_holders(const std::string& lease_id) const {
   std::vector<std::string> names;
   for (const auto& [name, enforcer] : enforcers_) {
-    if (holds_live_lease(enforcer, lease_id) && enforcer.leases.at(lease_id).has_link_moved) {
+    if (holds_live_lease(enforcer, lease_id) &&
+        enforcer.leases.find_copy(lease_id)->has_link_moved) {
       names.push_back(name);
     }
   }
@@ -68,7 +66,7 @@ std::optional<wire::LeaseStatus> EnforcerPool::find_live_lease(
   for (const auto& [name, enforcer] : enforcers_) {
     if (!enforcer_name.empty() && name != enforcer_name) continue;
     if (!holds_live_lease(enforcer, lease_id)) continue;
-    const LeaseCopy& copy = enforcer.leases.at(lease_id);
+    const LeaseCopy& copy = *enforcer.leases.find_copy(lease_id);
     if (!enforcer_name.empty() || !is_superseded(copy)) return get_status(enforcer, copy);
   }
   return std::nullopt;
@@ -76,24 +74,59 @@ std::optional<wire::LeaseStatus> EnforcerPool::find_live_lease(
 
 std::vector<wire::LeaseStatus> EnforcerPool::list_leases(const LeasePredicate& is_selected,
                                                          const std::string& enforcer_name) const {
-  const TimePoint now = loop_.now();
   std::vector<wire::LeaseStatus> leases;
   for (const auto& [name, enforcer] : enforcers_) {
     if (!enforcer_name.empty() && name != enforcer_name) continue;
-    for (const auto& [lease_id, copy] : enforcer.leases) {
-      if (enforcer_name.empty() && is_superseded(copy)) continue;
-      if (copy.expiry > now && is_selected(copy.lease, get_state(enforcer, copy))) {
-        leases.push_back(get_status(enforcer, copy));
-      }
+    for (const auto& [lease_id, copy] : enforcer.leases.get_copies()) {
+      if (!enforcer_name.empty() || !is_superseded(copy))
+        add_selected_lease(enforcer, copy, is_selected, leases);
     }
   }
   return leases;
 }
 
+void EnforcerPool::add_selected_lease(const Enforcer& enforcer, const LeaseCopy& copy,
+                                      const LeasePredicate& is_selected,
+                                      std::vector<wire::LeaseStatus>& leases) const {
+  if (copy.expiry > loop_.now() && is_selected(copy.lease, get_state(enforcer, copy)))
+    leases.push_back(get_status(enforcer, copy));
+}
+
+std::vector<wire::LeaseStatus> EnforcerPool::list_overlapping_leases(
+    const Prefix& prefix, const LeasePredicate& is_selected) const {
+  std::vector<wire::LeaseStatus> leases;
+  for (const auto& [name, enforcer] : enforcers_) {
+    for (const std::string& lease_id : enforcer.leases.find_overlapping_ids(prefix)) {
+      const LeaseCopy& copy = *enforcer.leases.find_copy(lease_id);
+      if (!is_superseded(copy)) add_selected_lease(enforcer, copy, is_selected, leases);
+    }
+  }
+  return leases;
+}
+
+std::vector<wire::LeaseStatus> EnforcerPool::list_incident_leases(
+    Asn requester, const std::string& incident_id, const LeasePredicate& is_selected) const {
+  std::vector<wire::LeaseStatus> leases;
+  for (const auto& [name, enforcer] : enforcers_) {
+    for (const std::string& lease_id : enforcer.leases.find_incident_ids(requester, incident_id)) {
+      const LeaseCopy& copy = *enforcer.leases.find_copy(lease_id);
+      if (!is_superseded(copy)) add_selected_lease(enforcer, copy, is_selected, leases);
+    }
+  }
+  return leases;
+}
+
+size_t EnforcerPool::count_live_leases(Asn requester) const {
+  size_t count = 0;
+  for (const auto& [name, enforcer] : enforcers_)
+    count += enforcer.leases.count_live_leases(requester);
+  return count;
+}
+
 std::set<std::string_view> EnforcerPool::list_live_incident_ids(Asn requester) const {
   std::set<std::string_view> ids;
   for (const auto& [name, enforcer] : enforcers_) {
-    for (const auto& [lease_id, copy] : enforcer.leases) {
+    for (const auto& [lease_id, copy] : enforcer.leases.get_copies()) {
       if (copy.lease.requester == requester && is_live(get_state(enforcer, copy))) {
         ids.insert(copy.lease.incident_id);
       }
@@ -128,8 +161,8 @@ wire::LeaseStatus EnforcerPool::get_status(const Enforcer& enforcer, const Lease
 PeerScope EnforcerPool::get_peer_scope(const std::string& lease_id) const {
   const auto enforcer = enforcers_.find(find_enforcer(lease_id, ""));
   if (enforcer == enforcers_.end()) return {};
-  const auto copy = enforcer->second.leases.find(lease_id);
-  return copy == enforcer->second.leases.end() ? PeerScope{} : copy->second.lease.peer_scope;
+  const LeaseCopy* copy = enforcer->second.leases.find_copy(lease_id);
+  return copy == nullptr ? PeerScope{} : copy->lease.peer_scope;
 }
 
 // A lease ends with the peers that it limited last.
@@ -137,10 +170,9 @@ void EnforcerPool::name_peers(const Enforcer& enforcer, wire::LeaseStatus& statu
   if (is_live(status.state())) {
     const auto link = std::ranges::find(links_, LinkId{status.limit().link()}, &Link::id);
     if (link != links_.end()) name_limited_peers(*link, status);
-  } else if (const auto copy = enforcer.leases.find(status.lease_id());
-             copy != enforcer.leases.end()) {
-    *status.mutable_peers() = copy->second.status.peers();
-    status.set_covers_whole_port(copy->second.status.covers_whole_port());
+  } else if (const LeaseCopy* copy = enforcer.leases.find_copy(status.lease_id())) {
+    *status.mutable_peers() = copy->status.peers();
+    status.set_covers_whole_port(copy->status.covers_whole_port());
   }
   status.clear_peer_scope();
 }

@@ -120,31 +120,32 @@ void LeaseAudit::apply_event(const wire::Event& event) {
   }
 }
 
+void LeaseAudit::set_indexed(const Record& record, bool is_indexed) {
+  const wire::LeaseStatus& status = record.status;
+  const std::string& id = status.lease_id();
+  const auto update_index = [&](auto& index, const auto& element) {
+    is_indexed ? void(index.insert(element)) : void(index.erase(element));
+  };
+  update_index(record_order_, std::pair(record.version, id));
+  if (is_live(status.state())) return update_index(live_lease_ids_, id);
+  if (status.state() == wire::LEASE_STATE_REVOKED)
+    update_index(revoked_leases_, std::pair(status.incident_id(), id));
+  if (status.dropped_packet_count() > 0)
+    update_index(counted_ends_, std::pair(status.incident_id(), id));
+  const auto prefix = from_wire(get_owned_prefix(status.limit().filter()));
+  if (prefix && status.state() == wire::LEASE_STATE_EXPIRED)
+    is_indexed ? expired_lease_ids_.insert(*prefix, id) : expired_lease_ids_.erase(*prefix, id);
+}
+
 void LeaseAudit::store_record(Version version, const wire::LeaseStatus& status, int64_t unix_ms) {
-  Record& record = records_[status.lease_id()];
+  const auto [entry, is_new] = records_.try_emplace(status.lease_id());
+  Record& record = entry->second;
   if (version < record.version) return;
-  record_order_.erase({record.version, status.lease_id()});
-  expired_leases_.erase({record.unix_ms, status.lease_id()});
+  if (!is_new) set_indexed(record, false);
   record = {version, status, unix_ms};
-  if (status.state() == wire::LEASE_STATE_EXPIRED)
-    expired_leases_.emplace(unix_ms, status.lease_id());
-  live_lease_ids_.erase(status.lease_id());
-  if (is_live(status.state())) live_lease_ids_.insert(status.lease_id());
-  revoked_lease_ids_.erase(status.lease_id());
-  if (status.state() == wire::LEASE_STATE_REVOKED) revoked_lease_ids_.insert(status.lease_id());
-  counted_ends_.erase({status.incident_id(), status.lease_id()});
-  if (!is_live(status.state()) && status.dropped_packet_count() > 0) {
-    counted_ends_.emplace(status.incident_id(), status.lease_id());
-  }
-  record_order_.emplace(version, status.lease_id());
-  if (records_.size() > kMaxRecordCount) {
-    const auto oldest = records_.extract(record_order_.begin()->second);
-    counted_ends_.erase({oldest.mapped().status.incident_id(), oldest.key()});
-    expired_leases_.erase({oldest.mapped().unix_ms, oldest.key()});
-    live_lease_ids_.erase(record_order_.begin()->second);
-    revoked_lease_ids_.erase(record_order_.begin()->second);
-    record_order_.erase(record_order_.begin());
-  }
+  set_indexed(record, true);
+  if (records_.size() > kMaxRecordCount)
+    set_indexed(records_.extract(record_order_.begin()->second).mapped(), false);
 }
 
 const wire::LeaseStatus* LeaseAudit::find_status(const std::string& lease_id) const {
@@ -180,40 +181,41 @@ std::vector<wire::LeaseStatus> LeaseAudit::list_recently_ended_leases(
   return leases;
 }
 
-std::vector<wire::LeaseStatus> LeaseAudit::list_revoked_leases(
-    Asn requester, const std::string& incident_id) const {
+std::vector<wire::LeaseStatus> LeaseAudit::list_incident_records(
+    const std::set<std::pair<std::string, std::string>>& index, Asn requester,
+    const std::string& incident_id) const {
   std::vector<wire::LeaseStatus> leases;
-  for (const std::string& lease_id : revoked_lease_ids_) {
-    const wire::LeaseStatus& status = *find_status(lease_id);
-    if (status.requester_asn() == requester.value && status.incident_id() == incident_id) {
-      leases.push_back(status);
-    }
+  for (auto next = index.lower_bound({incident_id, ""});
+       next != index.end() && next->first == incident_id; ++next) {
+    const wire::LeaseStatus& status = records_.at(next->second).status;
+    if (status.requester_asn() == requester.value) leases.push_back(status);
   }
   return leases;
+}
+
+std::vector<wire::LeaseStatus> LeaseAudit::list_revoked_leases(
+    Asn requester, const std::string& incident_id) const {
+  return list_incident_records(revoked_leases_, requester, incident_id);
 }
 
 std::vector<wire::LeaseStatus> LeaseAudit::list_counted_ends(Asn requester,
                                                              const std::string& incident_id) const {
-  std::vector<wire::LeaseStatus> leases;
-  for (auto end = counted_ends_.lower_bound({incident_id, ""});
-       end != counted_ends_.end() && end->first == incident_id; ++end) {
-    const wire::LeaseStatus* status = find_status(end->second);
-    if (status != nullptr && status->requester_asn() == requester.value) leases.push_back(*status);
-  }
-  return leases;
+  return list_incident_records(counted_ends_, requester, incident_id);
 }
 
 std::vector<wire::LeaseStatus> LeaseAudit::list_expired_leases(Asn requester,
                                                                const Prefix& watched) const {
-  const auto first =
-      expired_leases_.lower_bound({to_unix_ms(clock_.wall_now() - kRetentionWindow), ""});
-  std::vector<wire::LeaseStatus> leases;
-  for (const auto& [unix_ms, lease_id] : std::ranges::subrange(first, expired_leases_.end())) {
-    const wire::LeaseStatus& status = *find_status(lease_id);
-    if (status.requester_asn() != requester.value) continue;
-    const auto destination = from_wire(get_owned_prefix(status.limit().filter()));
-    if (destination && watched.contains(*destination)) leases.push_back(status);
+  const int64_t min_unix_ms = to_unix_ms(clock_.wall_now() - kRetentionWindow);
+  std::multimap<int64_t, const wire::LeaseStatus*> statuses;
+  for (const std::string& lease_id : expired_lease_ids_.find_overlapping(watched)) {
+    const Record& record = records_.at(lease_id);
+    if (record.unix_ms >= min_unix_ms && record.status.requester_asn() == requester.value &&
+        watched.contains(*from_wire(get_owned_prefix(record.status.limit().filter())))) {
+      statuses.emplace(record.unix_ms, &record.status);
+    }
   }
+  std::vector<wire::LeaseStatus> leases;
+  for (const wire::LeaseStatus* status : statuses | std::views::values) leases.push_back(*status);
   return leases;
 }
 

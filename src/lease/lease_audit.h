@@ -12,6 +12,7 @@
 #include "common/log_throttle.h"
 #include "common/token_bucket.h"
 #include "lease/lease.h"
+#include "lease/prefix_multimap.h"
 
 namespace bifrost {
 
@@ -55,6 +56,11 @@ class LeaseAudit {
   };
 
   void apply_event(const wire::Event& event);
+  // Enters the lease's record in the indexes, or removes it.
+  void set_indexed(const Record& record, bool is_indexed);
+  std::vector<wire::LeaseStatus> list_incident_records(
+      const std::set<std::pair<std::string, std::string>>& index, Asn requester,
+      const std::string& incident_id) const;
   void store_record(Version version, const wire::LeaseStatus& status, int64_t unix_ms);
 
   const Clock& clock_;
@@ -62,9 +68,10 @@ class LeaseAudit {
   std::map<std::string, Record> records_;
   std::set<std::pair<Version, std::string>> record_order_;
   std::set<std::string> live_lease_ids_;
-  std::set<std::string> revoked_lease_ids_;
-  std::set<std::pair<std::string, std::string>> counted_ends_;  // Incident and lease identifiers.
-  std::set<std::pair<int64_t, std::string>> expired_leases_;    // Unix times and lease identifiers.
+  // These two have incident and lease identifiers.
+  std::set<std::pair<std::string, std::string>> revoked_leases_;
+  std::set<std::pair<std::string, std::string>> counted_ends_;
+  PrefixMultimap<std::string> expired_lease_ids_;
   std::map<Asn, TokenBucket> refusal_budgets_;
   std::map<Asn, TokenBucket> rate_change_budgets_;
   std::map<Asn, TimePoint> quota_refill_times_;  // When each grant quota is full again.

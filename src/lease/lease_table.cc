@@ -185,6 +185,7 @@ void LeaseTable::insert_entry(const Entry& entry) {
   const Lease& lease = entry.lease;
   entries_.emplace(lease.id, entry);
   expiries_.emplace(entry.expiry, lease.id);
+  incident_leases_.emplace(lease.requester, lease.incident_id, lease.id);
   ++requester_lease_counts_[lease.requester];
   if (has_rule(entry.state)) {
     const auto [rule, is_new] = rule_leases_.try_emplace(get_rule_match(lease));
@@ -206,6 +207,7 @@ void LeaseTable::erase_entry(const std::string& lease_id) {
   if (!node) return;
   const Entry& entry = node.mapped();
   expiries_.erase({entry.expiry, lease_id});
+  incident_leases_.erase({entry.lease.requester, entry.lease.incident_id, lease_id});
   --requester_lease_counts_[entry.lease.requester];
   if (entry.state == wire::LEASE_STATE_DRY_RUN) {
     const auto rule = dry_run_leases_.find(get_counting_match(entry.lease));
@@ -288,13 +290,13 @@ void LeaseTable::set_router_links(std::set<LinkId> links, TimePoint now) {
   if (options_.is_router_wide &&
       decisions_.set_router_links(
           "", partition_links(std::move(links), list_scope_links(options_.scopes)))) {
-    apply_verdicts(now);
+    apply_verdicts(list_lease_ids(), now);
   }
 }
 
 bool LeaseTable::set_hold_duration(Duration duration, TimePoint now) {
   if (!decisions_.set_hold_duration(duration)) return false;
-  apply_verdicts(now);
+  apply_verdicts(list_lease_ids(), now);
   return true;
 }
 
@@ -316,11 +318,20 @@ void LeaseTable::propagate_incident_id(const std::string& lease_id) {
 
 bool LeaseTable::apply_decisions(
     const google::protobuf::RepeatedPtrField<wire::Decision>& decisions, TimePoint now) {
-  bool has_new_decision = false;
+  bool affects_any_lease = false;
+  std::vector<std::string> closed_lease_ids;
   bool needs_storing = false;
   for (const auto& decision : decisions) {
     if (!decisions_.add_decision(decision, now)) continue;
-    has_new_decision = true;
+    const Asn requester{decision.lease().requester_asn()};
+    // A close also ends the effect of its incident's approvals on the merged incidents.
+    affects_any_lease |= decisions_.has_operator_decision(requester);
+    for (auto next = incident_leases_.lower_bound({requester, decision.lease().incident_id(), ""});
+         next != incident_leases_.end() && std::get<0>(*next) == requester &&
+         std::get<1>(*next) == decision.lease().incident_id();
+         ++next) {
+      closed_lease_ids.push_back(std::get<2>(*next));
+    }
     if (decision.action() == wire::LEASE_ACTION_REVOKED) {
       propagate_incident_id(decision.lease().lease_id());
     }
@@ -329,17 +340,18 @@ bool LeaseTable::apply_decisions(
       entry->second.needs_new_approval = false;
     }
     // A saved ruleset may still have the rule of an ended lease.
-    const auto ids = leased_incident_ids_.find(Asn{decision.lease().requester_asn()});
+    const auto ids = leased_incident_ids_.find(requester);
     needs_storing |= decision.action() != wire::LEASE_ACTION_INCIDENT_CLOSED ||
                      (ids != leased_incident_ids_.end() &&
                       ids->second.erase(decision.lease().incident_id()) > 0);
   }
-  return has_new_decision && (apply_verdicts(now) || needs_storing);
+  return apply_verdicts(affects_any_lease ? list_lease_ids() : closed_lease_ids, now) ||
+         needs_storing;
 }
 
-bool LeaseTable::apply_verdicts(TimePoint now) {
+bool LeaseTable::apply_verdicts(const std::vector<std::string>& lease_ids, TimePoint now) {
   bool has_closed_lease = false;
-  for (const std::string& lease_id : list_lease_ids()) {
+  for (const std::string& lease_id : lease_ids) {
     if (!entries_.contains(lease_id)) continue;  // An approved lease has preempted it.
     const Entry& entry = entries_.at(lease_id);
     const LeaseVerdict verdict = decisions_.get_verdict(entry.lease, now);

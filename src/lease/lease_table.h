@@ -133,8 +133,8 @@ class LeaseTable {
   // Stores `entry` in the state that the decisions and its mode give it, or else ends it and
   // returns its final status.
   std::optional<wire::LeaseStatus> admit_entry(Entry entry, TimePoint now);
-  // Applies each lease's current verdict. Returns true if a close ended a lease.
-  bool apply_verdicts(TimePoint now);
+  // Applies the current verdicts of these leases. Returns true if a close ended one.
+  bool apply_verdicts(const std::vector<std::string>& lease_ids, TimePoint now);
   void insert_entry(const Entry& entry);
   void erase_entry(const std::string& lease_id);
   void end_lease(const wire::LeaseStatus& final_status);
@@ -150,6 +150,7 @@ class LeaseTable {
   std::map<Asn, size_t> requester_lease_counts_;
   std::map<Asn, size_t> requester_rule_counts_;
   std::map<RateGroup, std::set<std::string>> rate_groups_;  // The leases that have a rule.
+  std::set<std::tuple<Asn, std::string, std::string>> incident_leases_;  // With the lease ids.
   std::set<std::pair<TimePoint, std::string>> expiries_;
   WithdrawalTombstones tombstones_;
   std::map<Asn, std::set<std::string>> leased_incident_ids_;  // Of ended leases, until closed.

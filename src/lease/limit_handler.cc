@@ -115,12 +115,14 @@ void LimitHandler::handle_limit(const IncomingRequest& request, const wire::Limi
 std::optional<Lease> LimitHandler::find_predecessor(const Lease& lease) const {
   if (const auto moved = enforcers_.find_live_lease(lease.id)) return *from_wire(*moved);
   if (lease.match.filter.pattern.excluded_sources.empty()) return std::nullopt;
-  const auto leases = enforcers_.list_leases([&](const Lease& other, wire::LeaseState state) {
+  const auto is_predecessor = [&](const Lease& other, wire::LeaseState state) {
     return is_live(state) && other.requester == lease.requester &&
            has_incident_id(lease, other.incident_id) && other.match.link == lease.match.link &&
            other.match.direction == lease.match.direction &&
            adds_only_exemptions(other.match.filter, lease.match.filter);
-  });
+  };
+  const auto leases =
+      enforcers_.list_overlapping_leases(get_owned_prefix(lease.match.filter), is_predecessor);
   return leases.empty() ? std::nullopt : std::optional(*from_wire(leases.front()));
 }
 
@@ -140,16 +142,17 @@ wire::PolicyMode LimitHandler::select_mode(const Lease& lease) const {
 }
 
 bool LimitHandler::lacks_rule_capacity(const Lease& lease) const {
-  EnforcerView enforcer = enforcers_.get_link_enforcer(lease.match.link);
+  const EnforcerView& enforcer = enforcers_.get_link_enforcer(lease.match.link);
+  if (enforcer.rule_count < enforcer.max_rule_count) return false;
   const auto may_share_rule = [&](const Lease& other, wire::LeaseState state) {
     return has_rule(state) && other.match.filter.destination == lease.match.filter.destination;
   };
-  const uint32_t own_count = enforcer.requester_rule_counts[lease.requester];
-  const bool may_preempt =
-      std::ranges::max(enforcer.requester_rule_counts | std::views::values) > own_count + 1;
-  return enforcer.rule_count >= enforcer.max_rule_count && !may_preempt &&
-         select_mode(lease) == wire::POLICY_MODE_AUTOMATIC &&
-         enforcers_.list_leases(may_share_rule).empty();
+  std::map<Asn, uint32_t> counts = enforcer.requester_rule_counts;
+  const uint32_t own_count = counts[lease.requester];
+  const bool may_preempt = std::ranges::max(counts | std::views::values) > own_count + 1;
+  return !may_preempt && select_mode(lease) == wire::POLICY_MODE_AUTOMATIC &&
+         enforcers_.list_overlapping_leases(get_owned_prefix(lease.match.filter), may_share_rule)
+             .empty();
 }
 
 void LimitHandler::grant_lease(const Lease& lease, wire::LeaseCommand command,

@@ -36,6 +36,14 @@ Result<> validate_order(const wire::Order& order, Asn local_asn) {
   if (order.target_asn() != local_asn.value && !is_broadcast) {
     return make_input_error("the order is for {}, not {}", Asn{order.target_asn()}, local_asn);
   }
+  int entry_count = 0;
+  for (const wire::Order& further : order.further_orders()) {
+    entry_count += std::max(1, further.limits_size() + further.withdrawn_lease_ids_size());
+    if (!further.further_orders().empty()) return make_input_error("further_orders are nested");
+  }
+  if (entry_count > kMaxOrderEntryCount) {
+    return make_input_error("further_orders have over {} entries", kMaxOrderEntryCount);
+  }
   if (order.nonce().size() > kMaxNonceSize) {
     return make_input_error("the nonce exceeds {} bytes", kMaxNonceSize);
   }

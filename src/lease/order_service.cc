@@ -53,6 +53,7 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
                 limits_->get_peer_tracker().track_lease(status);
                 auditor_->handle_lease_change(status, is_auditor);
               },
+          .on_report_change = [this](const auto& prefix) { on_report_change_(prefix); },
           .on_connected =
               [this] {
                 enforcer_connection_time_ = loop_.now();
@@ -100,10 +101,36 @@ void OrderService::handle_order(const IncomingRequest& request, ReplyFunction re
     answer.set_refusal(result.error().message);
     return reply(std::move(answer));
   }
+  if (!order.further_orders().empty()) return handle_batch(request, std::move(reply));
   if (order.close_incident()) return close_incident(request, reply);
   if (waiting_orders_.size() >= kMaxWaitingOrderCount) return reply(make_busy_answer());
   waiting_orders_.emplace_back(request, std::move(reply));
   if (waiting_orders_.size() == 1) process_waiting_orders(loop_.now() + kCatchUpTimeout);
+}
+
+// An invalid order gets an empty answer, so that it does not affect the others.
+void OrderService::handle_batch(const IncomingRequest& request, ReplyFunction reply) {
+  wire::Request first = *request.request;
+  auto further_orders = std::move(*first.mutable_order()->mutable_further_orders());
+  first.mutable_order()->clear_further_orders();
+  collect_results<wire::Answer>(
+      1 + further_orders.size(),
+      [&](size_t index, ReplyFunction on_answer) {
+        auto part = std::make_shared<wire::Request>();
+        part->set_roster_version(first.roster_version());
+        *part->mutable_order() =
+            std::move(index == 0 ? *first.mutable_order() : further_orders[index - 1]);
+        handle_order({request.origin, std::move(part), request.reference, request.deadline},
+                     std::move(on_answer));
+      },
+      [reply = std::move(reply)](std::vector<wire::Answer> answers) {
+        if (std::ranges::any_of(answers, &wire::Answer::has_busy_retry_after_ms))
+          return reply(make_busy_answer());
+        wire::OrderAnswer& combined = *answers.front().mutable_order();
+        for (wire::Answer& answer : answers | std::views::drop(1))
+          *combined.add_further_answers() = std::move(*answer.mutable_order());
+        reply(std::move(answers.front()));
+      });
 }
 
 // A long catch-up would outlast the leases. The busy answer sends an order to another replica.
@@ -159,11 +186,11 @@ void OrderService::record_merges(const Lease& lease) {
   const std::vector<std::string>& merged_ids = lease.merged_incident_ids;
   if (merged_ids.empty()) return;
   std::vector<std::string> ids = enforcers_->get_decisions().list_deciding_incidents(lease);
-  const auto overlaps = [&](const Lease& other, wire::LeaseState /*state*/) {
-    return other.requester == lease.requester && other.incident_id != lease.incident_id &&
-           get_owned_prefix(other.match.filter).overlaps(get_owned_prefix(lease.match.filter));
+  const auto is_other_incident = [&](const Lease& other, wire::LeaseState /*state*/) {
+    return other.requester == lease.requester && other.incident_id != lease.incident_id;
   };
-  for (const wire::LeaseStatus& status : enforcers_->list_leases(overlaps)) {
+  for (const wire::LeaseStatus& status : enforcers_->list_overlapping_leases(
+           get_owned_prefix(lease.match.filter), is_other_incident)) {
     ids.push_back(status.incident_id());
   }
   std::erase_if(ids, [&](const auto& id) { return !std::ranges::binary_search(merged_ids, id); });
@@ -197,7 +224,7 @@ bool OrderService::needs_order_after_move(const Lease& lease) const {
       enforcers_->list_previous_holders(lease.id).empty()) {
     return false;
   }
-  const EnforcerView enforcer = get_link_enforcer(lease.match.link);
+  const EnforcerView& enforcer = get_link_enforcer(lease.match.link);
   return enforcer.is_connected && !enforcers_->find_live_lease(lease.id, enforcer.name);
 }
 
@@ -206,17 +233,16 @@ std::vector<wire::LeaseStatus> OrderService::list_revoked_leases(
     Asn requester, const std::string& incident_id) const {
   std::vector<wire::LeaseStatus> leases = audit_->list_revoked_leases(requester, incident_id);
   if (!leases.empty()) return leases;
-  return enforcers_->list_leases([&](const Lease& lease, wire::LeaseState state) {
-    return lease.requester == requester && lease.incident_id == incident_id &&
-           state == wire::LEASE_STATE_REVOKED;
-  });
+  return enforcers_->list_incident_leases(
+      requester, incident_id,
+      [](const Lease&, wire::LeaseState state) { return state == wire::LEASE_STATE_REVOKED; });
 }
 
 void OrderService::close_incident(const IncomingRequest& request, const ReplyFunction& reply) {
   const std::string& incident_id = request.request->order().incident_id();
-  auto leases = enforcers_->list_leases([&](const Lease& lease, wire::LeaseState state) {
-    return lease.requester == request.origin && lease.incident_id == incident_id && is_live(state);
-  });
+  auto leases = enforcers_->list_incident_leases(
+      request.origin, incident_id,
+      [](const Lease&, wire::LeaseState state) { return is_live(state); });
   for (const wire::LeaseStatus& status : leases) auditor_->audit_grant_before_end(status);
   set_final_state(leases, LeaseVerdict::kIncidentClosed);
 
@@ -285,22 +311,20 @@ wire::EnforcementReport OrderService::build_report(Asn origin, const Prefix& wat
   wire::EnforcementReport report;
   report.set_nonce(enforcers_->create_nonce(origin));
   report.set_replaces_leases(true);
+  report.set_reads_further_orders(true);
   report.set_allows_fallback(policy.allow_fallback);
   report.set_shares_samples(policy.share_samples);
   enforcers_->add_rule_support(report);
-  int64_t free_requester_rules = policy.max_rules;
   std::map<std::string, Lease> blocked_leases;  // A status lacks the merged identifiers.
   const auto is_reported = [&](const Lease& lease, wire::LeaseState state) {
     if (lease.requester != origin || needs_order_after_move(lease)) return false;
-    if (is_live(state)) --free_requester_rules;
-    if (!get_owned_prefix(lease.match.filter).overlaps(watched)) return false;
     if (!has_rule(state)) blocked_leases.emplace(lease.id, lease);
     // A new incident must not adopt a closed one's lease whose removal is not confirmed yet.
     const LeaseVerdict verdict = enforcers_->get_verdict(lease);
     return is_live(state) ? verdict != LeaseVerdict::kIncidentClosed
                           : verdict == LeaseVerdict::kRevoked;
   };
-  for (wire::LeaseStatus& status : enforcers_->list_leases(is_reported)) {
+  for (wire::LeaseStatus& status : enforcers_->list_overlapping_leases(watched, is_reported)) {
     if (const auto lease = blocked_leases.find(status.lease_id()); lease != blocked_leases.end()) {
       describe_revocation(lease->second, status);
     }
@@ -308,11 +332,10 @@ wire::EnforcementReport OrderService::build_report(Asn origin, const Prefix& wat
   }
   for (wire::LeaseStatus& status : audit_->list_expired_leases(origin, watched))
     *report.add_expired_leases() = std::move(status);
-  int64_t free_rules = 0;
-  for (const EnforcerView& enforcer : enforcers_->list_enforcers()) {
-    free_rules = std::max(free_rules, int64_t{enforcer.max_rule_count} - enforcer.rule_count);
-  }
-  report.set_free_rule_count(std::clamp<int64_t>(free_requester_rules, 0, free_rules));
+  const int64_t free_requester_rules = static_cast<int64_t>(policy.max_rules) -
+                                       static_cast<int64_t>(enforcers_->count_live_leases(origin));
+  report.set_free_rule_count(
+      std::clamp<int64_t>(free_requester_rules, 0, enforcers_->count_free_rules()));
   return report;
 }
 
@@ -342,7 +365,7 @@ std::vector<EnforcerView> OrderService::list_enforcers() const {
   return enforcers_->list_enforcers();
 }
 
-EnforcerView OrderService::get_link_enforcer(const LinkId& link) const {
+const EnforcerView& OrderService::get_link_enforcer(const LinkId& link) const {
   return enforcers_->get_link_enforcer(link);
 }
 
@@ -368,6 +391,7 @@ void OrderService::set_policy(Policy policy) {
   update_shared_prefix_warning(policy_, *roster_.get(), local_asn_);
   enforcers_->set_hold_duration(policy_.revocation_hold);
   terminate_forbidden_leases();
+  on_report_change_(std::nullopt);
 }
 
 void OrderService::update_links() {

@@ -42,6 +42,11 @@ class OrderService {
 
   void handle_order(const IncomingRequest& request, ReplyFunction reply);
   wire::EnforcementReport build_report(Asn origin, const Prefix& watched) const;
+  // `handler` runs when the reports for `prefix`, or all reports, change in more than their
+  // expiries and drop totals.
+  void set_report_handler(std::function<void(const std::optional<Prefix>& prefix)> handler) {
+    on_report_change_ = std::move(handler);
+  }
   // For the instant `age` ago. Empty when no enforcer is connected.
   std::string create_nonce(Asn requester, Duration age) const;
 
@@ -53,7 +58,7 @@ class OrderService {
   std::vector<wire::LeaseStatus> list_ended_leases() const;
   std::vector<EnforcerView> list_enforcers() const;
   // Returns a default view, which has no rule features, if the link has no enforcer.
-  EnforcerView get_link_enforcer(const LinkId& link) const;
+  const EnforcerView& get_link_enforcer(const LinkId& link) const;
 
   DecisionService& get_decisions() { return *decisions_; }
   // Returns the events that repeat another replica's record of a decision or a grant.
@@ -65,6 +70,7 @@ class OrderService {
   void update_links();
 
  private:
+  void handle_batch(const IncomingRequest& request, ReplyFunction reply);
   void process_waiting_orders(TimePoint deadline);
   void process_order(const IncomingRequest& request, ReplyFunction reply);
   void record_merges(const Lease& lease);
@@ -93,6 +99,7 @@ class OrderService {
   std::unique_ptr<LeaseAuditor> auditor_;
   std::unique_ptr<LimitHandler> limits_;
   std::unique_ptr<DecisionService> decisions_;
+  std::function<void(const std::optional<Prefix>&)> on_report_change_ = [](const auto&) {};
   TimePoint enforcer_connection_time_;  // The latest.
   // Orders wait for the event log's first catch-up, because it may lack a revocation.
   std::vector<std::pair<IncomingRequest, ReplyFunction>> waiting_orders_;

@@ -50,16 +50,11 @@ Manager::Manager(const ManagerEnvironment& environment, std::vector<Link> links,
                    return !enforcers.empty() &&
                           std::ranges::all_of(enforcers, &EnforcerView::is_connected);
                  }) {
-  delegation_.set_handler(wire::Request::kQuery,
-                          [this](const IncomingRequest& request, ReplyFunction reply) {
-                            request.request->query().sampled_links().empty()
-                                ? responder_.handle_query(request, std::move(reply))
-                                : link_sampler_.handle_query(request, std::move(reply));
-                          });
-  delegation_.set_handler(wire::Request::kOrder,
-                          std::bind_front(&OrderService::handle_order, &orders_));
+  delegation_.set_handler(wire::Request::kQuery, std::bind_front(&Manager::handle_query, this));
+  delegation_.set_handler(wire::Request::kOrder, std::bind_front(&Manager::handle_order, this));
   delegation_.get_surveys().set_handler(
       std::bind_front(&QueryResponder::handle_surveys, &responder_));
+  orders_.set_report_handler(std::bind_front(&CountPublisher::handle_lease_change, &publisher_));
   log_.set_commit_handler([this] { registers_.start_write(); });
   probes_.set_alert_handler(std::bind_front(&Manager::handle_flood_alert, this));
   // A new roster changes the links too.
@@ -69,6 +64,19 @@ Manager::Manager(const ManagerEnvironment& environment, std::vector<Link> links,
     orders_.update_links();
   });
   update_replicas();
+}
+
+void Manager::handle_query(const IncomingRequest& request, ReplyFunction reply) {
+  const wire::Query& query = request.request->query();
+  if (!query.sampled_links().empty()) return link_sampler_.handle_query(request, std::move(reply));
+  if (query.has_subscription()) return publisher_.handle_query(request, std::move(reply));
+  responder_.handle_query(request, std::move(reply));
+}
+
+void Manager::handle_order(const IncomingRequest& request, ReplyFunction reply) {
+  if (request.request->order().count_report().empty())
+    return orders_.handle_order(request, std::move(reply));
+  incidents_.get_count_receiver().handle_report(request, std::move(reply));
 }
 
 Result<> Manager::start() {

@@ -8,6 +8,7 @@
 #include "incident/incident_service.h"
 #include "lease/order_service.h"
 #include "manager/circuit_checker.h"
+#include "manager/count_publisher.h"
 #include "manager/limit_request_handler.h"
 #include "manager/link_sampler.h"
 #include "manager/probe_pool.h"
@@ -54,6 +55,8 @@ class Manager {
   IncidentService& get_incidents() { return incidents_; }
 
  private:
+  void handle_query(const IncomingRequest& request, ReplyFunction reply);
+  void handle_order(const IncomingRequest& request, ReplyFunction reply);
   void update_replicas();
   void handle_flood_alert(const LinkId& link, const wire::FloodAlert& message);
 
@@ -68,6 +71,8 @@ class Manager {
   OrderService orders_;
   LimitRequestHandler limit_requests_;
   QueryResponder responder_;
+  CountPublisher publisher_{environment_.loop, environment_.transport, requester_, probes_,
+                            responder_};
   LinkSampler link_sampler_;
   CaptureClock capture_clock_;
   TraceService traces_;

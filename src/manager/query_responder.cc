@@ -165,7 +165,8 @@ void QueryResponder::update_links() {
   }
 }
 
-void QueryResponder::handle_query(const IncomingRequest& request, ReplyFunction reply) {
+void QueryResponder::count_links(const IncomingRequest& request, const CountScope& count_scope,
+                                 ReplyFunction reply) {
   const TimePoint now = loop_.now();
   const Duration remaining_time = std::max<Duration>(request.deadline - now, 0s);
   const wire::Query& message = request.request->query();
@@ -191,7 +192,8 @@ void QueryResponder::handle_query(const IncomingRequest& request, ReplyFunction 
   query->links = links_;
   for (const Link& link : *links_) {
     if (link.probe) {
-      query->pending_links.push_back(&link);
+      if (!count_scope.links || count_scope.links->contains(link.id))
+        query->pending_links.push_back(&link);
     } else {
       add_unprobed_link(link.get_requester_view(request.request->roster_version()), query->answer);
     }
@@ -199,6 +201,14 @@ void QueryResponder::handle_query(const IncomingRequest& request, ReplyFunction 
   if (query->pending_links.empty()) return send_answer(*query);
 
   schedule_expiry(*query);
+  if (count_scope.subscription_id != 0) {
+    query->lookup = make_lookup_request(request);
+    query->lookup->set_subscription_id(count_scope.subscription_id);
+  }
+  if (count_scope.links) {
+    for (const Link* link : std::vector(query->pending_links)) handle_verdict(query, link, true);
+    return;
+  }
   // In a burst, a silent probe is more likely slow than frozen, and its gap would cause more
   // rounds.
   const bool is_in_burst =

@@ -13,6 +13,12 @@
 
 namespace bifrost {
 
+struct CountScope {
+  uint64_t subscription_id = 0;  // See wire::LookupRequest.
+  // If present, exactly these links' probes are asked.
+  std::optional<std::set<LinkId>> links;
+};
+
 class QueryResponder {
  public:
   using EnforcementReporter =
@@ -29,7 +35,12 @@ class QueryResponder {
   void set_flow_reporter(FlowReporter reporter) { report_flows_ = std::move(reporter); }
 
   // A RequestHandler for wire::Request::kQuery.
-  void handle_query(const IncomingRequest& request, ReplyFunction reply);
+  void handle_query(const IncomingRequest& request, ReplyFunction reply) {
+    count_links(request, {}, std::move(reply));
+  }
+  // The same for a subscription.
+  void count_links(const IncomingRequest& request, const CountScope& count_scope,
+                   ReplyFunction reply);
   // A SurveyHandler.
   void handle_surveys(std::vector<IncomingSurvey> surveys);
 

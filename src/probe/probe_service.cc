@@ -189,21 +189,25 @@ Result<> ProbeService::handle_lookup(const NodeId& manager, wire::LookupRequest&
     BIFROST_ASSIGN(filters, decode_watched_filters(request.watch()));
     BIFROST_TRY(monitor_.admit_filters(filters, requester));
   }
-  return searcher_.start_search({std::move(*request.mutable_samples()),
-                                 reference,
-                                 1ms * request.timeout_ms(),
-                                 {kDirections.begin(), kDirections.end()}},
-                                [this, manager, requester, filters = std::move(filters),
-                                 reports_idle_directions = request.reports_idle_directions(),
-                                 request_id = request.request_id()](const SearchResult& search) {
-                                  if (!filters.empty()) monitor_.watch_filters(filters, requester);
-                                  Envelope message;
-                                  *message.mutable_lookup_response() = build_lookup_response(
-                                      search, reports_idle_directions, filters);
-                                  message.mutable_lookup_response()->set_request_id(request_id);
-                                  transport_.send(manager, message);
-                                  lookup_counter_.Increment();
-                                });
+  return searcher_.start_search(
+      {std::move(*request.mutable_samples()),
+       reference,
+       1ms * request.timeout_ms(),
+       {kDirections.begin(), kDirections.end()}},
+      [this, manager, requester, filters = std::move(filters),
+       reports_idle_directions = request.reports_idle_directions(),
+       subscription_id = request.subscription_id(),
+       request_id = request.request_id()](const SearchResult& search) {
+        if (!filters.empty()) monitor_.watch_filters(filters, requester);
+        Envelope message;
+        *message.mutable_lookup_response() =
+            build_lookup_response(search, reports_idle_directions, filters);
+        message.mutable_lookup_response()->set_request_id(request_id);
+        transport_.send(manager, message);
+        lookup_counter_.Increment();
+        if (subscription_id != 0 && !filters.empty())
+          count_notifier_.add_subscription(manager, subscription_id, filters);
+      });
 }
 
 wire::LookupResponse ProbeService::build_lookup_response(
@@ -317,6 +321,7 @@ Result<> ProbeService::handle_evidence_request(const NodeId& manager,
 void ProbeService::run_tick() {
   recorders_.synchronize_inputs();
   monitor_.close_slice();
+  count_notifier_.send_notifications();
   if (peer_monitor_) peer_monitor_->close_slice();
   sampler_.start_slice();
   for (const Direction direction : kDirections) {

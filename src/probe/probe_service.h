@@ -12,6 +12,7 @@
 
 #include "common/log_throttle.h"
 #include "common/transport.h"
+#include "probe/count_notifier.h"
 #include "probe/decoded_setup.h"
 #include "probe/digest_searcher.h"
 #include "probe/flood_detector.h"
@@ -94,6 +95,7 @@ class ProbeService {
   RecorderGroup recorders_;
   DigestSearcher searcher_;
   TrafficMonitor monitor_;
+  CountNotifier count_notifier_{loop_, transport_, monitor_};
   std::optional<PeerMonitor> peer_monitor_;  // On an IXP port.
   PacketSampler sampler_;
   ProfileKeeper profiles_;

@@ -43,6 +43,10 @@ class TrafficMonitor {
   // Starts or renews the watches. At kMaxWatchCount, the requester with the most watches yields one
   // to any other, and the reports for its own further filters remain estimates.
   void watch_filters(std::span<const TrafficFilter> filters, Asn requester);
+  bool has_watches(std::span<const TrafficFilter> filters) const {
+    return std::ranges::all_of(filters,
+                               [&](const auto& filter) { return watches_.contains(filter); });
+  }
   wire::RateReport report_rates(const TrafficFilter& filter, Direction direction,
                                 TimePoint reference_time) const;
 

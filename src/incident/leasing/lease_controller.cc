@@ -31,7 +31,6 @@ constexpr double kMinHighRateRaiseFactor = 1.02;
 constexpr double kMinHighRateRaisePps = 100;
 // Likewise, each percent that it has too much overloads the victim.
 constexpr double kMinHighRateReductionFactor = 1.03;
-constexpr Duration kMinRateChangeInterval = 2s;
 constexpr size_t kMaxLeasesPerMember = 1024;
 // Each other replica, and each lost disk, can leave one duplicate that this replica lacks.
 constexpr size_t kMaxAdoptedIdsPerMember = 8;
@@ -42,7 +41,9 @@ LeaseKind get_lease_kind(const wire::Limit& limit) {
 }
 
 // The clients' rate is an estimate, so a class is lowered more reluctantly than it is raised.
-bool needs_update(const TrackedLease& lease, const wire::Limit& limit) {
+bool needs_update(const TrackedLease& lease, const DesiredLimit& desired) {
+  const wire::Limit& limit = desired.limit;
+  if (desired.has_operator_rate && limit.rate_pps() != lease.get_total_pps()) return true;
   const auto has_changed = [](double old_pps, double new_pps, double min_reduction_factor) {
     return new_pps > std::min(kMinRateChangeFactor * old_pps + 1,
                               kMinHighRateRaiseFactor * old_pps + kMinHighRateRaisePps) ||
@@ -239,6 +240,7 @@ void LeaseController::record_report(Asn asn, const wire::EnforcementReport& repo
   member.store_nonce(report.nonce(), loop_.now());
   member.nonce_time = query_time;
   member.has_refused_query = false;
+  member.reads_further_orders = report.reads_further_orders();
   lease_set_.set_report(asn, bound_enforcement_report(report));
   LeaseSet::ExpiredLeases& expired = lease_set_.get_expired_leases();
   std::erase_if(expired, [&](const auto& element) { return element.first.asn == asn; });
@@ -354,6 +356,7 @@ void LeaseController::send_orders(const DesiredLimits& desired, bool may_create)
   });
 
   std::map<std::pair<Asn, std::string>, OrderPlan> plans;
+  update_keys_.clear();
   for (auto& [key, lease] : leases_) {
     const DesiredLimit* limit = find_value(desired, key);
     lease.is_desired = limit != nullptr;
@@ -370,12 +373,18 @@ void LeaseController::send_orders(const DesiredLimits& desired, bool may_create)
       if (lease.count) lease.count_time = lease.count->time;
     }
     const Action action = select_action(key, lease, limit, find_value(primary_keys, key));
-    if (action == Action::kNone) continue;
+    const bool has_new_limit = limit != nullptr && lease.is_held() && needs_update(lease, *limit);
+    if (action == Action::kNone) {
+      if (has_new_limit) update_keys_.push_back(key);
+      continue;
+    }
     OrderPlan& plan = plans[{key.link.asn, key.incident_id}];
     (action == Action::kOrder ? plan.limits : plan.withdrawals).push_back(key);
+    plan.is_renewal &= action == Action::kOrder && lease.is_held() && !has_new_limit;
   }
   for (auto& [target, plan] : plans) {
-    const MemberState& member = members_[target.first];
+    MemberState& member = members_[target.first];
+    member.has_news |= member.has_order_in_flight;
     if (member.has_order_in_flight) continue;
     if (loop_.now() < member.next_order_time) continue;
     if (member.nonce_time >= loop_.now() - kMaxNonceAge || member.has_refused_query) {
@@ -384,6 +393,7 @@ void LeaseController::send_orders(const DesiredLimits& desired, bool may_create)
       send_one_way_order(target.first, target.second, std::move(plan), desired);
     }
   }
+  schedule_next_order();
 }
 
 // Such an order can renew and withdraw leases, but create none. It is assumed to succeed.
@@ -436,9 +446,7 @@ LeaseController::Action LeaseController::select_action(const LeaseKey& key,
   if (!lease.is_held()) {
     const bool has_ended = lease.status && lease.status->state() >= wire::LEASE_STATE_WITHDRAWN;
     is_due = is_primary && (is_due || (has_ended && lease.failure_count == 0));
-  } else if (is_primary &&
-             (needs_update(lease, limit->limit) ||
-              (limit->has_operator_rate && limit->limit.rate_pps() != lease.get_total_pps()))) {
+  } else if (is_primary && needs_update(lease, *limit)) {
     is_due |= now >= lease.last_order_time + kMinRateChangeInterval;
   }
   return is_due ? Action::kOrder : Action::kNone;

@@ -22,8 +22,8 @@ enum class LeaseKind { kLimit, kRedirect, kSourceLimit };
 
 class LeaseController {
  public:
-  // `on_change` runs after the answer to an order, or its failure. Leases of another kind than
-  // `kind` are ignored.
+  // `on_change` runs when an order or an expiry is due, and after an order has ended, unless it has
+  // only renewed its leases. Leases of another kind than `kind` are ignored.
   LeaseController(EventLoop& loop, Requester& requester, std::function<void()> on_change,
                   LeaseKind kind = LeaseKind::kLimit)
       : loop_(loop), requester_(requester), kind_(kind), on_change_(std::move(on_change)) {}
@@ -42,11 +42,19 @@ class LeaseController {
   // With these, a member that was restored from old disks detects that it lacks a revocation.
   void add_revocations(wire::LimitRequest& request) const;
 
+  // Later renewals go through `batcher`, which must outlive the controller. May be null.
+  void set_renewal_batcher(Requester* batcher) { renewal_batcher_ = batcher; }
   // Extends the timeout of later orders, for an alliance that answers slowly.
   void set_min_order_timeout(Duration timeout) { min_order_timeout_ = timeout; }
 
   // `report` answers a query that was sent at `query_time`.
   void record_report(Asn asn, const wire::EnforcementReport& report, TimePoint query_time);
+  // The member has pushed a report, and its next nonce may take `report_interval` to arrive. So the
+  // renewals that are due until then become due now, which also aligns those of all incidents.
+  // Returns true if an order for the member is due.
+  bool advance_renewals(Asn asn, Duration report_interval);
+  // True if a lease of the member would be close to its expiry after one lost report.
+  bool needs_frequent_nonces(Asn asn) const;
   // The member has refused a query, so only the answer to an order can report a lease's end.
   void record_query_refusal(Asn asn);
   // Takes over a lease that the previous driver reported at `report_time`.
@@ -74,6 +82,9 @@ class LeaseController {
     TimePoint next_order_time = TimePoint::min();
     int timeout_count = 0;  // Of consecutive orders.
     bool has_order_in_flight = false;
+    bool has_news =
+        false;  // The order in flight has changed a lease, or has delayed another order.
+    bool reads_further_orders = false;
     bool has_refused_query = false;  // Since its latest report or order.
     uint64_t revocation_id = 0;      // See wire::Order.
 
@@ -85,6 +96,7 @@ class LeaseController {
     std::vector<LeaseKey> limits;
     std::vector<LeaseKey> withdrawals;
     bool is_one_way = false;
+    bool is_renewal = true;  // It only extends leases.
   };
 
   enum class Action { kNone, kOrder, kWithdraw };
@@ -99,6 +111,7 @@ class LeaseController {
   LeaseKey select_primary_lease(const LimitKey& limit_key);
   Action select_action(const LeaseKey& key, const TrackedLease& lease, const DesiredLimit* limit,
                        const LeaseKey* primary_key) const;
+  void schedule_next_order();
   void send_one_way_order(Asn asn, const std::string& incident_id, OrderPlan plan,
                           const DesiredLimits& desired);
   void send_order(Asn asn, const std::string& incident_id, OrderPlan plan,
@@ -112,6 +125,7 @@ class LeaseController {
 
   EventLoop& loop_;
   Requester& requester_;
+  Requester* renewal_batcher_ = nullptr;
   LeaseKind kind_;
   std::string incident_id_;
   TrafficFilter filter_;
@@ -128,6 +142,8 @@ class LeaseController {
   wire::SourceNetworks verified_sources_;
   LeaseSet lease_set_;
   LeaseSet::Leases& leases_ = lease_set_.get_leases();
+  std::vector<LeaseKey> update_keys_;  // Their new rates wait for kMinRateChangeInterval.
+  Timer order_timer_;
   CallbackGuard guard_;
 };
 

@@ -20,8 +20,57 @@ constexpr Duration kDeclinedRetryDelay = 10s;
 constexpr size_t kInitialEvidenceCount = 64;
 constexpr size_t kMaxEvidenceCount = 1024;
 constexpr int kMaxTimeoutExponent = 2;
+// A renewal that is due just before a report waits for it.
+constexpr Duration kMaxRenewalDelay = 1s;
+// Each wakeup causes a plan, so leases that are due at almost the same time share one.
+constexpr Duration kMinWakeupInterval = 250ms;
 
 }  // namespace
+
+bool LeaseController::advance_renewals(Asn asn, Duration report_interval) {
+  bool has_due_order = false;
+  for (auto& [key, lease] : lease_set_.find_member_leases(asn)) {
+    if (lease.is_held() && lease.failure_count == 0 && !is_shared_with_host(key) &&
+        lease.next_order_time < loop_.now() + report_interval - kMaxRenewalDelay) {
+      lease.next_order_time = std::min(lease.next_order_time, loop_.now());
+    }
+    has_due_order |= lease.next_order_time <= loop_.now();
+  }
+  return has_due_order;
+}
+
+bool LeaseController::needs_frequent_nonces(Asn asn) const {
+  return std::ranges::any_of(lease_set_.find_member_leases(asn), [&](const auto& element) {
+    const TrackedLease& lease = element.second;
+    return lease.is_held() && lease.expiry_time < loop_.now() + 2 * kNonceLifetime + kOrderTimeout;
+  });
+}
+
+// An order that is overdue waits for a nonce or for another order, and their arrival starts it.
+void LeaseController::schedule_next_order() {
+  const TimePoint now = loop_.now();
+  TimePoint due_time = TimePoint::max();
+  const auto add_time = [&](TimePoint time) {
+    if (time > now) due_time = std::min(due_time, std::max(time, now + kMinWakeupInterval));
+  };
+  for (const auto& [key, lease] : leases_) {
+    const MemberState& member = members_[key.link.asn];
+    if (lease.is_held())
+      add_time(std::min(lease.expiry_time, lease.confirmed_expiry_time.value_or(TimePoint::max())));
+    if (member.has_order_in_flight) continue;
+    add_time(member.next_order_time);
+    add_time(lease.next_withdrawal_time);
+    const bool has_nonce = member.nonce_time >= lease.next_order_time - kMaxNonceAge;
+    if (has_nonce || member.has_refused_query || requester_.is_one_way())
+      add_time(lease.next_order_time);
+  }
+  for (const LeaseKey& key : update_keys_) {
+    if (const auto lease = leases_.find(key); lease != leases_.end())
+      add_time(lease->second.last_order_time + kMinRateChangeInterval);
+  }
+  order_timer_ =
+      due_time == TimePoint::max() ? Timer() : loop_.schedule(due_time - now, on_change_);
+}
 
 void LeaseController::send_order(Asn asn, const std::string& incident_id, OrderPlan plan,
                                  const DesiredLimits& desired) {
@@ -61,17 +110,23 @@ void LeaseController::send_order(Asn asn, const std::string& incident_id, OrderP
     lease.next_withdrawal_time = now + kMaxRetryDelay;
   }
   members_[asn].has_order_in_flight = true;
-  requester_.send_request(
-      std::move(request),
-      {.targets = {asn},
-       .reference = {now},
-       .timeout = std::max(kOrderTimeout * (1 << members_[asn].timeout_count), min_order_timeout_)},
-      guard_.wrap_callback([this, plan, now](Asn responder, const wire::Answer& answer) {
-        handle_answer(responder, plan, answer.order(), now);
-      }),
-      guard_.wrap_callback([this, asn, plan](const std::vector<MemberFailure>& failures) {
-        handle_completion(asn, plan, failures);
-      }));
+  members_[asn].has_news = !plan.is_renewal;
+  // Only an answer shows that the member has read the further orders.
+  const bool is_batched = renewal_batcher_ != nullptr && plan.is_renewal &&
+                          members_[asn].reads_further_orders && !requester_.is_one_way();
+  (is_batched ? *renewal_batcher_ : requester_)
+      .send_request(
+          std::move(request),
+          {.targets = {asn},
+           .reference = {now},
+           .timeout =
+               std::max(kOrderTimeout * (1 << members_[asn].timeout_count), min_order_timeout_)},
+          guard_.wrap_callback([this, plan, now](Asn responder, const wire::Answer& answer) {
+            handle_answer(responder, plan, answer.order(), now);
+          }),
+          guard_.wrap_callback([this, asn, plan](const std::vector<MemberFailure>& failures) {
+            handle_completion(asn, plan, failures);
+          }));
 }
 
 wire::LimitOrder LeaseController::build_limit_order(const LeaseKey& key, const DesiredLimit& limit,
@@ -107,10 +162,16 @@ void LeaseController::handle_answer(Asn asn, const OrderPlan& plan, const wire::
   if (loop_.now() - order_time < kOrderTimeout / 2) member.timeout_count = 0;
   member.store_nonce(answer.nonce(), loop_.now());
   if (std::cmp_not_equal(answer.leases_size(), plan.limits.size() + plan.withdrawals.size())) {
+    member.has_news = true;
     return;
   }
   auto status = answer.leases().begin();
-  for (const LeaseKey& key : plan.limits) record_order_result(key, *status++, order_time);
+  for (const LeaseKey& key : plan.limits) {
+    const std::optional<wire::LeaseStatus>& previous = leases_.at(key).status;
+    member.has_news |= !previous || previous->state() != status->state() ||
+                       previous->limit().rate_pps() != status->limit().rate_pps();
+    record_order_result(key, *status++, order_time);
+  }
   for (const LeaseKey& key : plan.withdrawals) {
     if ((status++)->state() != wire::LEASE_STATE_REFUSED) {
       end_lease(leases_.at(key), wire::LEASE_STATE_WITHDRAWN, loop_.now());
@@ -176,7 +237,7 @@ void LeaseController::handle_completion(Asn asn, const OrderPlan& plan,
           std::max(next_order_time, loop_.now() + std::min(failure.retry_after, kMaxRetryDelay));
     }
   }
-  on_change_();
+  members_[asn].has_news || !failures.empty() ? on_change_() : schedule_next_order();
 }
 
 }  // namespace bifrost

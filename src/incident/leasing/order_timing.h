@@ -9,6 +9,7 @@ namespace bifrost {
 inline constexpr Duration kOrderTimeout = 2s;
 inline constexpr Duration kMaxNonceAge = kNonceLifetime - kOrderTimeout;
 inline constexpr Duration kMaxRetryDelay = 2s;
+inline constexpr Duration kMinRateChangeInterval = 2s;
 // Clocks drift by up to 1,000 ppm during the age of an alert, and again during that of a close.
 inline constexpr int kAlertAgeDriftDivisor = 500;
 

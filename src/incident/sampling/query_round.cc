@@ -278,6 +278,7 @@ void run_query_round(EventLoop& loop, Requester& requester, RoundRequest request
     *query.mutable_watch()->add_further_filters() = encode_watched_filter(filter);
   }
   query.set_requests_headers(is_sampling_round(request));
+  if (request.subscription) *query.mutable_subscription() = *request.subscription;
   if (request.limit_request) *query.mutable_limit_request() = std::move(*request.limit_request);
   RequestOptions options{.reference = {now}};
   if (!request.is_alliance_wide) {

@@ -45,6 +45,7 @@ struct RoundRequest {
   wire::Priority priority = wire::PRIORITY_LATER_ROUND;
   std::vector<TrafficFilter> filters;  // To be counted. The incident's own is first.
   std::optional<wire::LimitRequest> limit_request;
+  std::optional<wire::Subscription> subscription;
   std::set<Asn> members;
   bool is_alliance_wide = false;  // `members` is the whole roster.
   bool has_preliminary_outcome = false;

@@ -10,12 +10,16 @@
 
 namespace bifrost {
 
+class CountReceiver;
+
 struct DriverEnvironment {
   EventLoop& loop;
   const RosterHolder& roster;
   Requester& requester;
   ProbeClient& probes;
   Asn local_asn;
+  CountReceiver* count_receiver = nullptr;  // Null: counts are polled.
+  Requester* renewal_batcher = nullptr;     // Null: each renewal is an order of its own.
 };
 
 class RoundScheduler {
