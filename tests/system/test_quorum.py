@@ -110,7 +110,7 @@ def test_only_manager_restores_the_audit_records_of_confirmed_changes(start_lab)
     def read_changes():
         fields = ("action", "actor", "incident_id", "destination", "tolerated_pps", "override")
         records = manager.get("/v1/audit")["records"]
-        changes = [record for record in records if record["actor"] != "system"]
+        changes = [record for record in records if record["actor"] != "bifrost"]
         return sorted(str([record.get(field) for field in fields]) for record in changes)
 
     expected_changes = read_changes()
