@@ -12,6 +12,7 @@ paths:
   /v1/incidents:
     post:
       operationId: submitAlert
+      x-scoped: true
       summary: Open an incident, or merge the alert into an open one
       security: [token: [operator]]
       parameters: [$ref: "#/components/parameters/IfMatch"]
@@ -24,9 +25,15 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     get:
       operationId: listIncidents
-      summary: List open incidents, then recently closed ones
+      x-scoped: true
+      summary: List the open incidents, then one page of the closed ones
       parameters:
         - {name: state, in: query, schema: {enum: [all, open, closed], default: all}}
+        - $ref: "#/components/parameters/Destination"
+        - $ref: "#/components/parameters/Since"
+        - $ref: "#/components/parameters/Until"
+        - {name: limit, in: query, description: Of the closed incidents., schema: {type: integer, minimum: 1, maximum: 1000, default: 200}}
+        - {name: before, in: query, description: An earlier response's "next". The open incidents are then omitted., schema: {type: string}}
       responses:
         "200":
           description: The incidents.
@@ -37,6 +44,7 @@ paths:
                 required: [incidents, history]
                 properties:
                   incidents: {type: array, items: {$ref: "#/components/schemas/Incident"}}
+                  next: {type: [string, "null"]}
                   history: {$ref: "#/components/schemas/History"}
         default: {$ref: "#/components/responses/Error"}
 
@@ -44,6 +52,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Id"]
     get:
       operationId: getIncident
+      x-scoped: true
       summary: Show an incident
       responses:
         "200": {$ref: "#/components/responses/Incident"}
@@ -68,6 +77,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: closeIncident
+      x-scoped: true
       summary: Close an incident and withdraw its limits
       security: [token: [operator]]
       parameters:
@@ -119,6 +129,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Id"]
     get:
       operationId: getReport
+      x-scoped: true
       summary: Get a report to send to a peer
       parameters:
         - {name: format, in: query, schema: {enum: [markdown, json, dot], default: markdown}}
@@ -131,9 +142,88 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Incident"}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/incidents/{id}/timeline:
+    parameters: [$ref: "#/components/parameters/Id"]
+    get:
+      operationId: getTimeline
+      x-scoped: true
+      summary: Show what happened when, with the notes and volumes
+      responses:
+        "200":
+          description: The timeline.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Timeline"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/incidents/{id}/notes:
+    parameters: [$ref: "#/components/parameters/Id"]
+    get:
+      operationId: listNotes
+      x-scoped: true
+      summary: List the notes, oldest first
+      responses:
+        "200":
+          description: The notes. A scoped token gets only the public ones.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [notes, history]
+                properties:
+                  notes: {type: array, items: {$ref: "#/components/schemas/Note"}}
+                  history: {$ref: "#/components/schemas/History"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addNote
+      x-scoped: true
+      summary: Add a note to an open or closed incident
+      description: A repeat with the same If-Match, or within 60 s, returns the first note.
+      security: [token: [operator]]
+      parameters: [$ref: "#/components/parameters/IfMatch"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [text]
+              properties:
+                text: {type: string, description: At most 4096 bytes.}
+                public: {type: boolean, default: false, description: A scoped token's note is always public.}
+      responses:
+        "200":
+          description: The note, which a majority of the nodes has stored.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Note"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/incidents/{id}/export:
+    parameters: [$ref: "#/components/parameters/Id"]
+    get:
+      operationId: exportIncident
+      x-scoped: true
+      summary: Get the whole incident with its timeline and notes, or its rates as CSV
+      parameters:
+        - {name: format, in: query, schema: {enum: [json, markdown, csv], default: json}}
+      responses:
+        "200":
+          description: The export.
+          content:
+            text/markdown: {schema: {type: string}}
+            text/csv: {schema: {type: string}}
+            application/json:
+              schema:
+                type: object
+                required: [incident, timeline, notes]
+                properties:
+                  incident: {$ref: "#/components/schemas/Incident"}
+                  timeline: {$ref: "#/components/schemas/Timeline"}
+                  notes: {type: array, items: {$ref: "#/components/schemas/Note"}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/webhooks/alertmanager:
     post:
       operationId: submitAlertmanagerNotification
+      x-scoped: true
       summary: Open an incident for each firing alert; ignore resolved ones
       security: [token: [operator]]
       parameters: [$ref: "#/components/parameters/IfMatch"]
@@ -198,6 +288,7 @@ paths:
       summary: List the limits in this member's own network
       parameters:
         - {name: state, in: query, schema: {enum: [current, ended], default: current}}
+        - $ref: "#/components/parameters/Destination"
       responses:
         "200":
           description: The leases.
@@ -288,6 +379,8 @@ paths:
           in: query
           description: Selects the records of incidents and leases with an overlapping prefix, and revocations of all leases.
           schema: {type: string}
+        - $ref: "#/components/parameters/Since"
+        - $ref: "#/components/parameters/Until"
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: before, in: query, description: An earlier response's "next"., schema: {type: string}}
       responses:
@@ -405,9 +498,83 @@ paths:
                   name: {type: string, description: The actor in the audit log.}
                   role: {enum: [operator, read_only]}
                   prefixes: {type: [array, "null"], items: {type: string}, description: The scope. Null for the whole member.}
+                  signed_in: {type: boolean, description: The token is a session.}
                   asn: {type: integer}
                   member_name: {type: string}
                   unix_s: {type: number}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: signOut
+      x-scoped: true
+      summary: End all sessions of the caller, at every replica
+      parameters: [$ref: "#/components/parameters/IfMatch"]
+      responses:
+        "200": {$ref: "#/components/responses/SignOut"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/sessions:
+    delete:
+      operationId: signOutPerson
+      summary: End all sessions of a person, at every replica
+      security: [token: [operator]]
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+        - {name: name, in: query, required: true, description: As in the audit log., schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/SignOut"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/sign-in:
+    get:
+      operationId: getSignInOptions
+      summary: Show where a person signs in
+      security: []
+      responses:
+        "200":
+          description: The options.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [oidc]
+                properties:
+                  oidc:
+                    type: [object, "null"]
+                    properties:
+                      authorization_url:
+                        type: [string, "null"]
+                        description: >
+                          Append redirect_uri, state, nonce and the S256 code_challenge. Null until
+                          the provider has answered.
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: signIn
+      summary: Exchange the OpenID provider's authorization code for a session
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [code, code_verifier, redirect_uri, nonce]
+              properties:
+                code: {type: string}
+                code_verifier: {type: string}
+                redirect_uri: {type: string}
+                nonce: {type: string}
+      responses:
+        "200":
+          description: A bearer token that every replica accepts.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [token, expiry_unix_s]
+                properties:
+                  token: {type: string}
+                  expiry_unix_s: {type: number}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/version:
@@ -452,6 +619,15 @@ components:
 
   parameters:
     Id: {name: id, in: path, required: true, schema: {type: string}}
+    Destination: {name: destination, in: query, description: Selects what overlaps this address or prefix., schema: {type: string}}
+    Since:
+      name: since
+      in: query
+      description: >
+        Selects what lasted until this time or later. An RFC 3339 time, by default in UTC; a date;
+        Unix seconds; or an age such as 90m, 24h or 7d.
+      schema: {type: string}
+    Until: {name: until, in: query, description: "Selects what began before this time, written like `since`. A date includes that day.", schema: {type: string}}
     IfMatch:
       name: If-Match
       in: header
@@ -470,6 +646,11 @@ components:
     Incident:
       description: The incident. Status 201 means that the alert opened it.
       content: {application/json: {schema: {$ref: "#/components/schemas/Incident"}}}
+    SignOut:
+      description: The person whose sessions have ended; null for a token that is no session.
+      content:
+        application/json:
+          schema: {type: object, required: [signed_out], properties: {signed_out: {type: [string, "null"]}}}
     Decision:
       description: A majority of the managers and enforcers has stored the decision.
       content:
@@ -536,7 +717,7 @@ components:
       type: object
       description: >
         A list omits asn, minor, path, rate_history, sample_headers, capacity_pps,
-        never_limit_sources, members, history, tolerated_automatic and silenced_until_unix_s.
+        never_limit_sources, members, volumes, history, tolerated_automatic and silenced_until_unix_s.
         A closed incident has the rates at its close.
       required: [id, merged_ids, state, destination, vector, vector_pending, opened_unix_s,
                  opened_by, offered_pps, delivered_pps, tolerated_pps, ingress, reentries,
@@ -545,6 +726,22 @@ components:
         id: {type: string}
         merged_ids: {type: array, items: {type: string}, description: Aliases of id.}
         state: {enum: [open, closed]}
+        volumes: {$ref: "#/components/schemas/Volumes"}
+        findings_omitted:
+          const: true
+          description: In a list, for all but the latest 200 closed incidents. The incident's own routes have them.
+        shared: {type: boolean, description: Only for a scoped token. This is its part of a wider incident.}
+        shared_limits:
+          type: array
+          description: Only for a scoped token. The limits of a wider prefix that overlap this traffic.
+          items:
+            type: object
+            properties:
+              asn: {type: integer}
+              link: {type: string}
+              direction: {$ref: "#/components/schemas/Direction"}
+              placement: {type: string}
+              state: {type: string}
         closing:
           type: boolean
           description: A close is withdrawing the limits, but this replica has not stored it yet.
@@ -1015,6 +1212,60 @@ components:
               rule_count: {type: integer}
               max_rule_count: {type: integer}
 
+    Volumes:
+      type: [object, "null"]
+      description: >
+        The integrals of the offered and delivered rates since the first round; bytes are those of
+        the IP packets. Null before that, and in the response to a change.
+      required: [offered_packets, delivered_packets, offered_bytes, delivered_bytes, dropped_packets, measured_s, lower_bound]
+      properties:
+        offered_packets: {type: number}
+        delivered_packets: {type: number}
+        offered_bytes: {type: number}
+        delivered_bytes: {type: number}
+        dropped_packets: {type: [integer, "null"], description: The sum of the rules' counters.}
+        measured_s: {type: number}
+        lower_bound: {type: boolean, description: "A rate was unknown, some time was not measured, or the incident has several destinations."}
+    Note:
+      type: object
+      required: [id, unix_s, actor, text, public]
+      properties:
+        id: {type: string}
+        unix_s: {type: number}
+        actor: {type: string}
+        text: {type: string}
+        public: {type: boolean, description: Scoped tokens may read it.}
+    Timeline:
+      type: object
+      required: [incident_id, events, truncated, volumes]
+      properties:
+        incident_id: {type: string}
+        truncated: {type: boolean, description: Some events are omitted to bound the size.}
+        volumes: {$ref: "#/components/schemas/Volumes"}
+        history: {$ref: "#/components/schemas/History"}
+        events:
+          type: array
+          description: Oldest first.
+          items:
+            type: object
+            required: [unix_s, event, text]
+            properties:
+              unix_s: {type: number}
+              event:
+                enum: [incident_opened, alert_merged, alerts_aggregated, alert_repeated, flood_detected,
+                       flood_ended, entry_named, limit_placed, limit_awaiting_approval, limit_dry_run,
+                       limit_refused, limit_revoked, limit_ended, tolerated_rate_set,
+                       link_override_set, note, incident_closed]
+              text: {type: string, description: "A readable description, or the note."}
+              actor: {type: string}
+              incident_id: {type: string, description: Of an alert.}
+              destination: {type: string}
+              asn: {type: integer}
+              link: {type: string}
+              direction: {$ref: "#/components/schemas/Direction"}
+              lease_id: {type: string}
+              count: {type: integer, description: Of the logged repeats of an alert.}
+              public: {type: boolean, description: Of a note.}
     AuditRecord:
       type: object
       required: [unix_s, actor, action]

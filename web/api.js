@@ -92,14 +92,38 @@ export async function callApi(method, path, body) {
 }
 
 /**
+ * Calls a route that needs neither a token nor a version.
+ * @param {string} method
+ * @param {string} path Relative to /v1/.
+ * @param {object} [body]
+ * @returns {Promise<any>}
+ */
+export async function callPublicApi(method, path, body) {
+  return JSON.parse(await fetchText(method, path, body));
+}
+
+/**
+ * @param {string} content
+ * @param {string} fileName
+ */
+function saveFile(content, fileName) {
+  const link = document.createElement('a');
+  link.href = URL.createObjectURL(new Blob([content]));
+  link.download = fileName;
+  link.click();
+  URL.revokeObjectURL(link.href);
+}
+
+/**
  * Saves the response to a GET request as a file.
  * @param {string} path Relative to /v1/.
  * @param {string} fileName
  */
 export async function downloadFile(path, fileName) {
-  const link = document.createElement('a');
-  link.href = URL.createObjectURL(new Blob([await fetchText('GET', path)]));
-  link.download = fileName;
-  link.click();
-  URL.revokeObjectURL(link.href);
+  saveFile(await fetchText('GET', path), fileName);
+}
+
+// Saves the token as a file for `bifrost --token-file`.
+export function downloadToken() {
+  saveFile(`${sessionStorage.getItem(TOKEN_KEY)}\n`, 'bifrost.token');
 }

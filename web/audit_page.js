@@ -1,17 +1,19 @@
 // The audit log, one page at a time. The manager applies the filter to the whole log.
-import {callApi, RefusalError} from './api.js';
+import {callApi} from './api.js';
 import {renderCard, renderNote, renderPageHeader, renderTable} from './components.js';
 import {h} from './dom.js';
+import {renderFilterError, renderFilterForm, renderOlderLink} from './filter_form.js';
 import {
   formatConstant, formatEvidence, formatOverride, formatRate, formatTime,
 } from './format.js';
 import {formatRuleRate} from './lease_controls.js';
 
+const HASH_PREFIX = '#/audit/';
 const ACTIONS = [
   'incident_opened', 'alert_repeated', 'incident_closed', 'tolerated_rate_set', 'link_override_set',
   'lease_requested', 'lease_accepted', 'lease_refused', 'lease_approved', 'lease_revoked',
   'lease_revoked_all', 'lease_ended', 'lease_incident_closed', 'note_added', 'policy_changed',
-  'access_changed',
+  'access_changed', 'sessions_ended',
 ];
 
 /**
@@ -46,41 +48,19 @@ function renderDetail(record) {
 }
 
 /** @param {URLSearchParams} query */
-function renderFilterForm(query) {
-  /** @param {SubmitEvent & {target: HTMLFormElement}} event */
-  const onsubmit = (event) => {
-    event.preventDefault();
-    const fields = [...new FormData(event.target)]
-      .map(([name, value]) => [name, String(value).trim()]).filter(([, value]) => value);
-    location.hash = `#/audit/${new URLSearchParams(fields)}`;
-  };
-  return h('form.filters', {onsubmit},
+function renderAuditFilter(query) {
+  return renderFilterForm(HASH_PREFIX, query,
+    ['actor', 'incident', 'destination', 'since', 'until'],
     h('select', {name: 'action', 'aria-label': 'Action'},
       h('option', {value: ''}, 'Any action'),
       ACTIONS.map((value) => h('option', {value, selected: value === query.get('action')},
-        formatConstant(value)))),
-    ['actor', 'incident', 'destination'].map((name) =>
-      h('input', {name, 'aria-label': name, placeholder: name, value: query.get(name) || ''})),
-    h('button.secondary', {}, 'Filter'));
-}
-
-/**
- * A field that the user has edited no longer follows its attributes, as it must after Back.
- * @param {string} queryText
- */
-export function synchronizeAuditFilter(queryText) {
-  const query = new URLSearchParams(queryText);
-  for (const field of document.querySelectorAll('form.filters [name]')) {
-    Reflect.set(field, 'value', query.get(String(field.getAttribute('name'))) || '');
-  }
+        formatConstant(value)))));
 }
 
 /** @param {URLSearchParams} query */
 async function loadRecords(query) {
   /** @type {{records: AuditRecord[], next: string | null}} */
   const page = await callApi('GET', `audit?${query}`);
-  const olderQuery = new URLSearchParams(query);
-  olderQuery.set('before', String(page.next));
   return [
     renderTable(page.records, (record) => JSON.stringify(record), {
       'Time': (record) => formatTime(record.unix_s),
@@ -88,7 +68,7 @@ async function loadRecords(query) {
       'Action': (record) => h('b', {}, formatConstant(record.action)),
       'Detail': renderDetail,
     }, String(query) ? 'Nothing matches the filter.' : 'No records.'),
-    page.next !== null && h('footer', {}, h('a', {href: `#/audit/${olderQuery}`}, 'Older')),
+    renderOlderLink(HASH_PREFIX, query, page.next),
   ];
 }
 
@@ -98,12 +78,9 @@ async function loadRecords(query) {
  */
 export async function loadAuditPage(queryText) {
   const query = new URLSearchParams(queryText);
-  const records = await loadRecords(query).catch((error) => {
-    if (!(error instanceof RefusalError) || error.code !== 'invalid_request') throw error;
-    return h('p.empty.problem', {role: 'alert'}, error.message);
-  });
+  const records = await loadRecords(query).catch(renderFilterError);
   return [
     renderPageHeader('Audit log', 'Who asked for what, on which evidence. Newest first.'),
-    renderCard('Records', records, renderFilterForm(query)),
+    renderCard('Records', records, renderAuditFilter(query)),
   ];
 }

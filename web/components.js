@@ -93,19 +93,39 @@ export function renderFraction(fraction) {
  * @param {() => void} onclick
  */
 export function renderAction(context, style, label, onclick) {
-  const disabled = context.status.token.role !== 'operator';
+  const disabled = context.session.role !== 'operator';
   const title = disabled && 'This token is read-only';
   return h(`button.${style}`, {type: 'button', 'data-key': label, disabled, title, onclick}, label);
 }
+
+/**
+ * Renders a button for a change that no scoped token may make.
+ * @type {(...parameters: Parameters<typeof renderAction>) => Content}
+ */
+export const renderMemberAction = (context, ...parameters) =>
+  context.status !== null && renderAction(context, ...parameters);
 
 /**
  * @param {string} path Relative to /v1/.
  * @param {string} fileName
  */
 export function renderReportButton(path, fileName) {
+  return renderDownloadButton('Report', path, fileName);
+}
+
+/**
+ * @param {string} label
+ * @param {string} path Relative to /v1/.
+ * @param {string} fileName
+ */
+export function renderDownloadButton(label, path, fileName) {
   const onclick = () => downloadFile(path, fileName)
     .catch((error) => window.alert(`No report: ${formatError(error)}.`));
-  return h('button.secondary', {type: 'button', 'data-key': 'Report', onclick}, 'Report');
+  return h('button.secondary', {type: 'button', 'data-key': label, onclick}, label);
+}
+
+export function renderBrand() {
+  return h('div.brand', {}, h('img', {src: 'icon.svg', alt: ''}), 'Bifrost');
 }
 
 /**

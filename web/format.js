@@ -17,6 +17,13 @@ export function formatBitRate(bps) {
   return `${(bps / 1000 ** exponent).toFixed(exponent > 0 ? 1 : 0)} ${unit}bit/s`;
 }
 
+/** @param {number} count */
+export function formatByteCount(count) {
+  const exponent = Math.min(5, Math.floor(Math.log10(Math.max(count, 1)) / 3));
+  return `${(count / 1000 ** exponent).toFixed(exponent > 0 ? 1 : 0)} ` +
+    `${['', 'k', 'M', 'G', 'T', 'P'][exponent]}B`;
+}
+
 /**
  * @param {number | null} pps
  * @param {number | null} [bps]

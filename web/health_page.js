@@ -127,7 +127,7 @@ function renderManagers(status) {
 }
 
 /**
- * @param {PageContext} context
+ * @param {PageContext & {status: Status}} context
  * @returns {Content}
  */
 export function renderHealthPage({status}) {

@@ -1,8 +1,8 @@
 // One incident: where the flood enters, what is limited, what is unknown, and how to stop a limit.
 import {callApi} from './api.js';
 import {
-  matchesFilter, renderAction, renderBadge, renderCard, renderNote, renderPageHeader,
-  renderReportButton, renderTile,
+  matchesFilter, renderAction, renderBadge, renderCard, renderMemberAction, renderNote,
+  renderPageHeader, renderReportButton, renderTile,
 } from './components.js';
 import {openDialog} from './dialog.js';
 import {h} from './dom.js';
@@ -18,6 +18,7 @@ import {readRateInput, renderRateInput} from './rate_input.js';
 import {
   countUnlimitedEntries, describeSourceState, getLinkKey, isLimited, listSources, sumShares,
 } from './sources.js';
+import {loadTimeline, renderTimelineCard, renderVolumeTile} from './timeline_card.js';
 
 // Clients count as failing below this fraction of the usual handshake rate.
 const LOW_HANDSHAKE_FRACTION = 0.5;
@@ -50,7 +51,8 @@ function renderIncidentActions(context, incident) {
     content: [
       h('p', {}, `This withdraws every limit on ${incident.match}, at every ` +
         `member. The entries' current rate is ${formatOfferedRate(incident)}.`),
-      h('label', {}, 'Ignore the built-in detector', h('select', {name: 'silence'},
+      context.status !== null && h('label', {}, 'Ignore the built-in detector', h('select',
+        {name: 'silence'},
         SILENCE_CHOICES.map(([seconds, label]) => h('option', {value: seconds}, label)))),
     ],
     submitLabel: 'Close incident',
@@ -60,7 +62,7 @@ function renderIncidentActions(context, incident) {
     },
   });
   return [
-    renderAction(context, 'secondary', 'Change tolerated rate', editToleratedRate),
+    renderMemberAction(context, 'secondary', 'Change tolerated rate', editToleratedRate),
     renderAction(context, 'destructive', 'Close and remove limits', confirmClosure),
   ];
 }
@@ -85,7 +87,7 @@ function renderHeader(context, incident) {
     ],
     [
       renderReportButton(`incidents/${incident.id}/report`, `incident-${incident.id}.md`),
-      isOpen && renderIncidentActions(context, incident),
+      isOpen && !incident.shared && renderIncidentActions(context, incident),
     ]);
 }
 
@@ -122,7 +124,8 @@ function renderClosedTiles(incident) {
     renderEntryTile(incident.ingress),
     renderTile('Peak', 'neutral', formatRate(incident.peak_pps), 'before the limits'),
     renderTile('Dropped', 'neutral', counts.size > 0 ? formatCount(dropCount, 'packet') : '–',
-      `counted by ${formatCount(counts.size, 'rule')}`));
+      `counted by ${formatCount(counts.size, 'rule')}`),
+    renderVolumeTile(incident.volumes));
 }
 
 /** @param {Incident} incident */
@@ -141,6 +144,15 @@ function renderRedirectBanner({redirect}) {
     (redirect.ineffective ? 'The flood still reached the victim, so it is limited in full.' :
       `Its load without limits is ${formatRate(redirect.offered_pps)}, or ` +
       `${formatBitRate(redirect.offered_bps)}.`));
+}
+
+/** @param {Incident} incident */
+function renderSharedBanner({shared, shared_limits: limits = []}) {
+  const links = limits.filter(isInForce).map(({asn, link}) => `${link} of AS${asn}`);
+  return (shared === true || links.length > 0) &&
+    h('p.banner.neutral', {role: 'status', 'data-key': 'shared'},
+      "This traffic is part of a wider incident, which the network's operator manages.",
+      links.length > 0 && ` Limits for the wider prefix are in force on ${links.join(', ')}.`);
 }
 
 /** @param {Limit[]} limits */
@@ -194,7 +206,8 @@ function renderOpenTiles(incident, sources) {
       formatCount(unknownCount, 'member'),
       (pendingCount > 0 ? `${pendingCount} pending, ` : '') +
       `${incident.unreached.length - gapCount - pendingCount} silent, ${gapCount} with gaps, ` +
-      formatCount(boundaryCount, 'boundary', 'boundaries')));
+      formatCount(boundaryCount, 'boundary', 'boundaries')),
+    renderVolumeTile(incident.volumes));
 }
 
 /**
@@ -234,7 +247,7 @@ function renderUnknownCard(incident, members) {
 async function addRevocationIds(context, incident) {
   const limits = incident.limits.filter((limit) =>
     limit.asn === incident.asn && ['awaiting_approval', 'revoked'].includes(limit.state));
-  if (limits.length === 0) return;
+  if (limits.length === 0 || context.status === null) return;
   /** @type {Lease[]} */
   const leases = [...context.leases, ...(await callApi('GET', 'leases?state=ended')).leases];
   for (const limit of limits) {
@@ -252,6 +265,7 @@ export async function loadIncidentPage(context, id) {
   /** @type {Incident} */
   const incident = await callApi('GET', `incidents/${encodeURIComponent(id)}`);
   await addRevocationIds(context, incident);
+  const timeline = await loadTimeline(context, incident);
   const members = new MemberDirectory(incident.members);
   const sources = listSources(incident);
   const selected = sources.filter((source) => matchesFilter(context,
@@ -260,6 +274,7 @@ export async function loadIncidentPage(context, id) {
   const drawn = selected.filter((source) => source.kind !== 'minor' || isLimited(source));
   return [
     renderHeader(context, incident),
+    renderSharedBanner(incident),
     renderOverloadWarning(incident),
     renderRedirectBanner(incident),
     renderHarmWarning(incident.limits),
@@ -271,5 +286,6 @@ export async function loadIncidentPage(context, id) {
     renderProposalsCard(context, incident, members),
     renderEntriesCard(context, incident, selected, members),
     renderLimitsCard(context, incident, selected.flatMap((source) => source.limits), members),
+    renderTimelineCard(context, id, timeline),
   ];
 }

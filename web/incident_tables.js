@@ -1,7 +1,7 @@
 // An incident's entries with their verdicts and overrides, and its limits with their effect.
 import {callApi} from './api.js';
 import {
-  describeEmptyList, renderAction, renderBadge, renderCard, renderFraction, renderMember,
+  describeEmptyList, renderBadge, renderCard, renderFraction, renderMember, renderMemberAction,
   renderNote, renderTable,
 } from './components.js';
 import {openDialog} from './dialog.js';
@@ -91,7 +91,7 @@ export function renderEntriesCard(context, incident, sources, members) {
         source.override !== undefined && renderNote(formatOverride(source.override)),
       ];
     },
-    '': (source) => isOpen && renderAction(context, 'secondary', 'Override',
+    '': (source) => isOpen && renderMemberAction(context, 'secondary', 'Override',
       () => openOverrideDialog(context, incident, source)),
   }, describeEmptyList(context, 'No entries.')));
 }
@@ -128,8 +128,9 @@ export function renderProposalsCard(context, incident, members) {
       'Would pass': (proposal) => formatRuleRate(proposal),
       'Legitimate loss': (proposal) => formatPercentage(proposal.legitimate_loss_fraction),
       'Not ordered because': (proposal) => proposal.explanation,
-      '': (proposal) => proposal.command !== null && renderAction(context, 'secondary', 'Order',
-        () => openOrderDialog(context, incident, proposal)),
+      '': (proposal) => proposal.command !== null &&
+        renderMemberAction(context, 'secondary', 'Order',
+          () => openOrderDialog(context, incident, proposal)),
     }, ''));
 }
 
@@ -163,6 +164,6 @@ export function renderLimitsCard(context, incident, limits, members) {
     'Expires in': renderCountdown,
     "Member's own check": renderLeaseEvidence,
     '': (limit) => limit.asn === incident.asn && incident.state === 'open' &&
-      renderLeaseActions(context, limit),
+      context.status !== null && renderLeaseActions(context, limit),
   }, describeEmptyList(context, 'No limits.')));
 }

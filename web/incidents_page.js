@@ -6,12 +6,14 @@ import {
 } from './components.js';
 import {openDialog} from './dialog.js';
 import {h} from './dom.js';
+import {renderFilterError, renderFilterForm, renderOlderLink} from './filter_form.js';
 import {
   formatCount, formatDeliveredRate, formatOfferedRate, formatPercentage, formatRate, formatTime,
 } from './format.js';
 import {readRateInput, renderRateInput} from './rate_input.js';
 import {countUnlimitedEntries, isLimited, listSources, sumShares} from './sources.js';
 
+const HASH_PREFIX = '#/incidents/?';
 const VECTORS = [
   'tcp_syn', 'tcp_syn_ack', 'tcp_ack', 'tcp_rst', 'udp', 'dns_response', 'fragment', 'icmp', 'any',
 ];
@@ -22,10 +24,11 @@ const VECTORS = [
  * @param {FormData} values
  */
 async function submitAlert(values) {
-  const rate = readRateInput(values);
+  const rate = values.has('rate') ? readRateInput(values) : null;
   const filter = {destination: values.get('destination'), vector: values.get('vector') || null};
   const incident = await callApi('POST', 'incidents', filter);
   location.hash = `#/incidents/${incident.id}`;
+  if (incident.shared) return '';
   if (!incident.new) {
     return `Incident ${incident.id} already covers this traffic. Its tolerated rate of ` +
       `${formatRate(incident.tolerated_pps)} is unchanged.`;
@@ -40,17 +43,18 @@ async function submitAlert(values) {
 
 /** @param {PageContext} context */
 function openAlertDialog(context) {
+  const prefixes = (context.status ? context.status.prefixes : context.session.prefixes) || [];
   openDialog(context, {
     title: 'Start an incident',
     content: [
       h('label', {}, "Victim's address or prefix", h('input', {
         name: 'destination', required: true,
-        placeholder: `within ${context.status.prefixes.slice(0, 2).join(', ')}`,
+        placeholder: `within ${prefixes.slice(0, 2).join(', ')}`,
       })),
       h('label', {}, 'Vector', h('select', {name: 'vector'},
         h('option', {value: ''}, 'Infer from samples'),
         VECTORS.map((vector) => h('option', {}, vector)))),
-      renderRateInput('Tolerated rate', {placeholder: 'automatic'}),
+      context.status !== null && renderRateInput('Tolerated rate', {placeholder: 'automatic'}),
     ],
     submitLabel: 'Trace and limit',
     submit: submitAlert,
@@ -76,6 +80,7 @@ function renderWarnings(incident) {
   const unlimitedCount = incident.flooded ? countUnlimitedEntries(listSources(incident)) : 0;
   const harmfulCount = limits.filter((limit) => limit.harmful).length;
   const badges = [
+    incident.shared === true && renderBadge('neutral', 'part of a wider incident'),
     unlimitedCount > 0 && renderBadge('critical', `${unlimitedCount} not limited`),
     harmfulCount > 0 && renderBadge('critical', formatCount(harmfulCount, 'harmful limit')),
     undecided.length > 0 && renderBadge('warning', `${undecided.length} undecided`),
@@ -119,19 +124,38 @@ function renderClosedIncidents(context, incidents) {
 
 /**
  * @param {PageContext} context
- * @returns {Promise<Content>}
+ * @param {URLSearchParams} query
  */
-export async function loadIncidentsPage(context) {
-  /** @type {{incidents: IncidentSummary[]}} */
-  const {incidents} = await callApi('GET', 'incidents');
+async function loadIncidentCards(context, query) {
+  /** @type {{incidents: IncidentSummary[], next: string | null}} */
+  const {incidents, next} = await callApi('GET', `incidents?${query}`);
   /** @param {string} state */
   const selectIncidents = (state) => incidents.filter((incident) =>
     incident.state === state && matchesFilter(context, incident.id, incident.match));
   return [
-    renderPageHeader('Incidents', "Floods toward this member's prefixes.",
-      renderAction(context, 'primary', 'Start incident', () => openAlertDialog(context))),
-    renderCard('Open', renderOpenIncidents(context, selectIncidents('open')),
+    !query.has('before') && renderCard('Open',
+      renderOpenIncidents(context, selectIncidents('open')),
       renderFilter(context, 'Filter by destination or vector')),
-    renderCard('Recently closed', renderClosedIncidents(context, selectIncidents('closed'))),
+    renderCard(String(query) ? 'Closed' : 'Recently closed', [
+      renderClosedIncidents(context, selectIncidents('closed')),
+      renderOlderLink(HASH_PREFIX, query, next),
+    ]),
+  ];
+}
+
+/**
+ * @param {PageContext} context
+ * @param {string} queryText The query of GET /v1/incidents.
+ * @returns {Promise<Content>}
+ */
+export async function loadIncidentsPage(context, queryText) {
+  const query = new URLSearchParams(queryText);
+  const {prefixes} = context.session;
+  return [
+    renderPageHeader('Incidents',
+      `Floods toward ${prefixes ? prefixes.join(', ') : "this member's prefixes"}.`,
+      renderAction(context, 'primary', 'Start incident', () => openAlertDialog(context))),
+    renderFilterForm(HASH_PREFIX, query, ['destination', 'since', 'until']),
+    await loadIncidentCards(context, query).catch(renderFilterError),
   ];
 }

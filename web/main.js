@@ -1,16 +1,22 @@
 // Sign-in, navigation and polling.
-import {callApi, clearToken, hasToken, RefusalError, storeToken} from './api.js';
-import {loadAuditPage, synchronizeAuditFilter} from './audit_page.js';
-import {renderBadge, renderNote, renderPageHeader} from './components.js';
+import {
+  callApi, callPublicApi, clearToken, downloadToken, hasToken, RefusalError,
+} from './api.js';
+import {loadAuditPage} from './audit_page.js';
+import {renderBadge, renderBrand, renderPageHeader} from './components.js';
 import {h, patchChildren} from './dom.js';
+import {synchronizeFilterForm} from './filter_form.js';
 import {formatConstant, formatError, formatTime} from './format.js';
 import {countUnhealthyNodes, renderHealthPage} from './health_page.js';
 import {loadIncidentPage} from './incident_page.js';
 import {loadIncidentsPage} from './incidents_page.js';
 import {loadLeasesPage} from './leases_page.js';
+import {completeSignIn, renderSignIn} from './sign_in.js';
 
 const POLL_INTERVAL_MS = 1000;
-const DEFAULT_CONTROLS = {filter: '', showsAll: false, showsBitRate: false, selectedLink: ''};
+/** @type {PageContext['controls']} */
+const DEFAULT_CONTROLS =
+  {filter: '', showsAll: false, showsBitRate: false, selectedLink: '', timeline: null};
 
 const root = /** @type {HTMLElement} */ (document.getElementById('page'));
 let controls = {...DEFAULT_CONTROLS};
@@ -20,6 +26,8 @@ let lastContext = null;
 let lastContent = null;
 let refreshCount = 0;
 let pollTimer = 0;
+let hasProvider = false;
+let signInProblem = '';
 
 function parseLocation() {
   const [, section, argument] = location.hash.split('/');
@@ -34,73 +42,86 @@ function renderNotFoundPage(reason) {
 /** @param {PageContext} context */
 async function loadPage(context) {
   const {section, argument} = parseLocation();
-  if (section === 'leases') return loadLeasesPage(context);
-  if (section === 'health') return renderHealthPage(context);
-  if (section === 'audit') return loadAuditPage(argument);
+  const {status} = context;
+  if (status !== null) {
+    if (section === 'leases') return loadLeasesPage(context);
+    if (section === 'health') return renderHealthPage({...context, status});
+    if (section === 'audit') return loadAuditPage(argument);
+  }
   if (section !== 'incidents') return renderNotFoundPage(`There is no page ${location.hash}.`);
-  if (!argument) return loadIncidentsPage(context);
+  if (!argument || argument.startsWith('?')) return loadIncidentsPage(context, argument);
   return loadIncidentPage(context, argument).catch((error) => {
     if (!(error instanceof RefusalError && error.code === 'not_found')) throw error;
     return renderNotFoundPage(`This manager has no incident ${argument}.`);
   });
 }
 
-function renderBrand() {
-  return h('div.brand', {}, h('img', {src: 'icon.svg', alt: ''}), 'Bifrost');
+function showSignIn() {
+  /** @param {unknown} error */
+  const onError = (error) => discardToken(`Cannot sign in: ${formatError(error)}.`);
+  patchChildren(root, renderSignIn(signInProblem, hasProvider, {onToken: refresh, onError}));
 }
 
-/** @param {string} problem */
-function renderSignIn(problem) {
-  /** @param {SubmitEvent & {target: HTMLFormElement}} event */
-  const onsubmit = (event) => {
-    event.preventDefault();
-    storeToken(String(new FormData(event.target).get('token')).trim());
-    event.target.reset();
-    refresh();
-  };
-  return h('form.card.sign-in', {onsubmit},
-    renderBrand(),
-    h('label', {}, 'API token', h('input',
-      {name: 'token', type: 'password', required: true, autofocus: true, pattern: '[ -~]+'})),
-    renderNote("The content of a token file named in this manager's configuration."),
-    h('p.problem', {role: 'alert', hidden: !problem}, problem),
-    h('button.primary', {}, 'Sign in'));
-}
-
-function signOut(problem = '') {
+function discardToken(problem = '') {
   clearToken();
   clearTimeout(pollTimer);
   ++refreshCount;
   lastContext = lastContent = null;
   controls = {...DEFAULT_CONTROLS};
-  patchChildren(root, renderSignIn(problem));
+  signInProblem = problem;
+  showSignIn();
+}
+
+/** @param {Session} session */
+async function signOut(session) {
+  try {
+    if (session.signed_in) await callApi('DELETE', 'session');
+    discardToken();
+  } catch (error) {
+    discardToken(`A copy of the session's token may stay valid: ${formatError(error)}.`);
+  }
 }
 
 /** @param {PageContext} context */
-function renderNavigation({status, leases}) {
+function renderNavigation({session, status, leases}) {
   const waitingCount = leases.filter((lease) => lease.state === 'awaiting_approval').length;
-  const unhealthyCount = countUnhealthyNodes(status);
+  const unhealthyCount = status === null ? 0 : countUnhealthyNodes(status);
   /** @type {(section: string, ...content: Content[]) => Content} */
   const renderLink = (section, ...content) => h('a',
     {href: `#/${section}`, 'aria-current': section === parseLocation().section && 'page'}, content);
   return h('nav', {},
     renderBrand(),
     renderLink('incidents', 'Incidents'),
-    renderLink('leases', 'Leases', waitingCount > 0 ?
-      renderBadge('warning', `${waitingCount} to approve`) :
-      leases.length > 0 && renderBadge('neutral', String(leases.length))),
-    renderLink('health', 'Health',
-      unhealthyCount > 0 && renderBadge('critical', `${unhealthyCount} unhealthy`)),
-    renderLink('audit', 'Audit log'),
-    h('div.identity', {}, h('b', {}, `AS${status.asn}, manager ${status.name}`),
-      ` ${status.token.name} (${formatConstant(status.token.role)})`),
-    h('button', {onclick: () => signOut()}, 'Sign out'));
+    status !== null && [
+      renderLink('leases', 'Leases', waitingCount > 0 ?
+        renderBadge('warning', `${waitingCount} to approve`) :
+        leases.length > 0 && renderBadge('neutral', String(leases.length))),
+      renderLink('health', 'Health',
+        unhealthyCount > 0 && renderBadge('critical', `${unhealthyCount} unhealthy`)),
+      renderLink('audit', 'Audit log'),
+    ],
+    h('div.identity', {},
+      h('b', {}, `AS${session.asn}${status === null ? '' : `, manager ${status.name}`}`),
+      ` ${session.name} (${formatConstant(session.role)})`),
+    session.signed_in && h('button', {'data-key': 'token', onclick: downloadToken}, 'CLI token'),
+    h('button', {onclick: () => signOut(session)}, 'Sign out'));
+}
+
+// A scoped token may read neither the status nor the leases.
+async function loadContext() {
+  /** @type {Session} */
+  const session = await callApi('GET', 'session');
+  const [status, {leases, complete}] = session.prefixes === null ?
+    await Promise.all([callApi('GET', 'status'), callApi('GET', 'leases')]) :
+    [null, {leases: [], complete: true}];
+  return {session, status, leases, hasAllLeases: complete, controls, refresh};
 }
 
 /** @param {string} problem Why the last refresh failed, or ''. */
 function renderPage(problem) {
   const status = lastContext && lastContext.status;
-  const staleNote = status && lastContent ? ` Showing data from ${formatTime(status.unix_s)}.` : '';
+  const staleNote = lastContext && lastContent ?
+    ` Showing data from ${formatTime(lastContext.session.unix_s)}.` : '';
   /** @type {(severity: Severity, text: string) => Content} */
   const renderBanner = (severity, text) => h(`p.banner.${severity}`, {role: 'alert'}, text);
   return [
@@ -120,22 +141,26 @@ function renderPage(problem) {
 
 // A refresh supersedes the earlier ones that are still waiting for the manager.
 async function refresh() {
-  if (!hasToken()) return signOut();
+  if (!hasToken()) return discardToken();
   const refreshNumber = ++refreshCount;
   clearTimeout(pollTimer);
   let problem = '';
   try {
-    const [status, {leases, complete}] =
-      await Promise.all([callApi('GET', 'status'), callApi('GET', 'leases')]);
+    const context = await loadContext();
     if (refreshNumber !== refreshCount) return;
-    lastContext = {status, leases, hasAllLeases: complete, controls, refresh};
+    lastContext = context;
     const content = await loadPage(lastContext);
     if (refreshNumber !== refreshCount) return;
     lastContent = content;
   } catch (error) {
     if (refreshNumber !== refreshCount) return;
     if (error instanceof RefusalError && error.code === 'unauthorized') {
-      return signOut('The token is not valid.');
+      return discardToken(lastContext && lastContext.session.signed_in ?
+        'The session has ended.' : 'The token is not valid.');
+    }
+    // The grants of a person have been removed.
+    if (error instanceof RefusalError && error.code === 'forbidden') {
+      return discardToken(`Access is denied: ${error.message}.`);
     }
     problem = formatError(error);
   }
@@ -145,10 +170,16 @@ async function refresh() {
 
 window.onhashchange = ({oldURL, newURL}) => {
   controls = {...DEFAULT_CONTROLS};
-  // The audit log's filter is part of the location, and its form keeps the focus.
-  if (![oldURL, newURL].every((url) => url.includes('#/audit'))) lastContent = null;
-  patchChildren(root, renderPage(''));
-  synchronizeAuditFilter(parseLocation().argument);
+  // A list's filter is part of the location, and its form keeps the focus.
+  const keepsList = [/#\/audit/, /^[^#]*(#\/incidents(\/\?.*)?)?$/]
+    .some((pattern) => pattern.test(oldURL) && pattern.test(newURL));
+  if (!keepsList) lastContent = null;
+  if (hasToken()) patchChildren(root, renderPage(''));
+  synchronizeFilterForm(parseLocation().argument);
   refresh();
 };
-refresh();
+completeSignIn().then(refresh, (error) => discardToken(`Cannot sign in: ${formatError(error)}.`));
+callPublicApi('GET', 'sign-in').then((/** @type {SignInOptions} */ {oidc}) => {
+  hasProvider = oidc !== null;
+  if (root.querySelector('form.sign-in')) showSignIn();
+}, () => {});

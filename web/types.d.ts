@@ -149,6 +149,8 @@ interface IncidentSummary {
   reentries: Entry[];
   boundaries: Entry[];
   limits: Limit[];
+  shared?: boolean;
+  shared_limits?: (Lease & {asn: number})[];
   unreached: Unreached[];
 }
 
@@ -158,6 +160,34 @@ interface Incident extends IncidentSummary, DestinationSettings {
   path: PathLink[];
   rate_history: RatePoint[];
   members: Member[];
+  volumes: Volumes | null;
+}
+
+interface Volumes {
+  offered_packets: number;
+  delivered_packets: number;
+  offered_bytes: number;
+  delivered_bytes: number;
+  measured_s: number;
+  lower_bound: boolean;
+}
+
+interface Timeline {
+  events: {unix_s: number; event: string; text: string; actor?: string; public?: boolean}[];
+  truncated: boolean;
+}
+
+interface Session {
+  name: string;
+  role: 'operator' | 'read_only';
+  prefixes: string[] | null;
+  signed_in: boolean;
+  asn: number;
+  unix_s: number;
+}
+
+interface SignInOptions {
+  oidc: {authorization_url: string | null} | null;
 }
 
 interface Peer {
@@ -204,7 +234,6 @@ interface Status {
   warnings: string[];
   prefixes: string[];
   prefix_settings: (DestinationSettings & {prefix: string})[];
-  token: {name: string; role: 'operator' | 'read_only'};
   probes: Probe[];
   enforcers: Enforcer[];
   replicas: (Peer & {name: string})[];
@@ -251,10 +280,17 @@ interface Source {
 
 // What a page needs besides its own resource.
 interface PageContext {
-  status: Status;
+  session: Session;
+  status: Status | null;  // Null for a scoped token.
   leases: Lease[];
   hasAllLeases: boolean;
   // Reset on navigation.
-  controls: {filter: string; showsAll: boolean; showsBitRate: boolean; selectedLink: string};
+  controls: {
+    filter: string;
+    showsAll: boolean;
+    showsBitRate: boolean;
+    selectedLink: string;
+    timeline: {key: string; value: Timeline; time: number} | null;
+  };
   refresh: () => Promise<void>;
 }

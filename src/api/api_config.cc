@@ -10,11 +10,12 @@ TokenRole read_role(const TomlTable& table) {
                                                                            : TokenRole::kReadOnly;
 }
 
-// Returns null unless `table` has `prefixes`.
-std::shared_ptr<const AccessScope> read_scope(const TomlTable& table) {
-  if (!table.contains("prefixes")) return nullptr;
+// Returns null unless `table` has `prefixes`, or a claim supplies other ones.
+std::shared_ptr<const AccessScope> read_scope(const TomlTable& table,
+                                              bool has_other_prefixes = false) {
+  if (!table.contains("prefixes") && !has_other_prefixes) return nullptr;
   AccessScope scope{table.get_list("prefixes", parse_prefix)};
-  if (scope.prefixes.empty())
+  if (scope.prefixes.empty() && !has_other_prefixes)
     table.reject_value("prefixes", "the list is empty; omit it for access to the whole member");
   scope.max_target_count =
       table.get_integer("max_targets", 1, kMaxScopedTargetCount, scope.max_target_count);
@@ -35,6 +36,39 @@ std::vector<TokenConfig> read_tokens(const TomlTable& api) {
   return tokens;
 }
 
+OidcGrant read_grant(const TomlTable& table) {
+  const bool has_prefixes_claim = table.contains("prefixes_claim");
+  if (has_prefixes_claim && table.get_string("prefixes_claim").empty())
+    table.reject_value("prefixes_claim", "expected the name of a claim");
+  return {.claim = table.get_string("claim", "groups"),
+          .value = table.get_string("value"),
+          .role = read_role(table),
+          .scope = read_scope(table, has_prefixes_claim),
+          .prefixes_claim = has_prefixes_claim ? table.get_string("prefixes_claim") : ""};
+}
+
+OidcConfig read_oidc_config(const TomlTable& table) {
+  OidcConfig config;
+  OidcProviderConfig& provider = config.provider;
+  provider.issuer = table.get("issuer", parse_secure_url);
+  provider.client_id = table.get_string("client_id");
+  if (table.contains("client_secret_file"))
+    provider.client_secret_file = table.get_path("client_secret_file");
+  if (table.contains("ca_file")) provider.ca_file = table.get_path("ca_file");
+  provider.audience = table.get_string("audience", provider.client_id);
+  provider.scope = table.get_string("scope", "openid email");
+  if ((" " + provider.scope + " ").find(" openid ") == std::string::npos)
+    table.reject_value("scope", "expected names separated by spaces, one of them openid");
+  config.name_claim = table.get_string("name_claim", "email");
+  config.session_lifetime =
+      1s * table.get_integer("session_lifetime_s", 1, 7 * 24h / 1s, config.session_lifetime / 1s);
+  for (const TomlTable& grant : table.get_tables("grants"))
+    config.grants.push_back(read_grant(grant));
+  if (config.grants.empty())
+    table.reject_value("grants", "at least one [[api.oidc.grants]] table is required");
+  return config;
+}
+
 }  // namespace
 
 ApiConfig read_api_config(const TomlTable& root) {
@@ -50,6 +84,7 @@ ApiConfig read_api_config(const TomlTable& root) {
                      "key_file in [api], or allow_plaintext = true behind a TLS proxy");
   }
   config.tokens = read_tokens(api);
+  if (api.contains("oidc")) config.oidc = read_oidc_config(api.get_table("oidc"));
   return config;
 }
 

@@ -3,16 +3,25 @@
 
 #include <vector>
 
-#include "api/tokens.h"
+#include "api/oidc_grants.h"
+#include "api/oidc_provider.h"
 #include "common/toml_reader.h"
 #include "http/http_server.h"
 
 namespace bifrost {
 
+struct OidcConfig {
+  OidcProviderConfig provider;
+  std::string name_claim;
+  Duration session_lifetime = 8h;
+  std::vector<OidcGrant> grants;
+};
+
 struct ApiConfig {
   Endpoint listen = {"127.0.0.1", 7480};
   std::optional<HttpTlsFiles> tls;
   std::vector<TokenConfig> tokens;
+  std::optional<OidcConfig> oidc;
 };
 
 // Records problems in `root`, the whole document. Does not read the token files.

@@ -5,7 +5,9 @@
 #include <future>
 #include <thread>
 
+#include "api/authenticator.h"
 #include "api/route_dispatch.h"
+#include "api/scope_limiter.h"
 #include "common/metrics.h"
 #include "manager/manager.h"
 #include "rpc/asio_loop.h"
@@ -22,22 +24,18 @@ void count_response(int status) {
       .Increment();
 }
 
-HttpResponse make_unauthorized_response(const HttpRequest& request) {
-  HttpResponse response =
-      make_error_response(401, "unauthorized",
-                          request.headers.contains("authorization")
-                              ? "the bearer token is not valid"
-                              : "the header \"Authorization: Bearer TOKEN\" is required");
-  response.headers["WWW-Authenticate"] = "Bearer";
-  return response;
-}
-
 class ThreadedApiServer final : public ApiServer {
  public:
-  ThreadedApiServer(TokenSet tokens, EventLoop& loop, Manager& manager)
+  ThreadedApiServer(EventLoop& loop, Manager& manager, RosterHolder& roster, const Signer& signer)
       : manager_(manager),
-        tokens_(std::move(tokens)),
-        queue_(loop, manager.get_log(), manager.get_registers()) {}
+        signer_(signer),
+        local_asn_(manager.get_transport().get_local_node().asn),
+        roster_(roster.get()),
+        queue_(loop, manager.get_log(), manager.get_registers()) {
+    roster.subscribe([this, &roster] {
+      http_loop_->post([this, current = roster.get()] { roster_ = current; });
+    });
+  }
 
   ~ThreadedApiServer() override {
     if (!thread_.joinable()) return;
@@ -46,6 +44,12 @@ class ThreadedApiServer final : public ApiServer {
   }
 
   Result<> listen(const ApiConfig& config) {
+    if (config.oidc) {
+      BIFROST_ASSIGN(provider_, OidcProvider::create(config.oidc->provider));
+      provider_->start();
+      oidc_ = config.oidc;
+    }
+    BIFROST_ASSIGN(authenticator_, Authenticator::create(config, provider_.get()));
     BIFROST_ASSIGN(http_server_,
                    HttpServer::listen(http_loop_->get_io_context(),
                                       {.listen = config.listen,
@@ -59,11 +63,15 @@ class ThreadedApiServer final : public ApiServer {
     return {};
   }
 
-  Result<> reload(const ApiConfig& config) override {
+  Result<> reload(ApiConfig config) override {
+    // Of [api.oidc], only the grants change without a restart. Its removal removes them all.
+    std::vector<OidcGrant> grants = config.oidc.value_or(OidcConfig{}).grants;
+    config.oidc = oidc_;
+    if (config.oidc) config.oidc->grants = std::move(grants);
     std::packaged_task<Result<>()> task([&]() -> Result<> {
-      BIFROST_ASSIGN(TokenSet tokens, TokenSet::load(config.tokens));
+      BIFROST_ASSIGN(auto authenticator, Authenticator::create(config, provider_.get()));
       BIFROST_TRY(http_server_->reload_certificate());
-      tokens_ = std::move(tokens);
+      authenticator_ = std::move(authenticator);
       return {};
     });
     std::future<Result<>> result = task.get_future();
@@ -82,19 +90,29 @@ class ThreadedApiServer final : public ApiServer {
     auto match = match_route(routes_, request);
     if (match && match->route->access == Access::kPublic)
       return AuthorizedRequest{std::move(*match)};
-    const TokenConfig* token = tokens_.find_token(get_header(request.headers, "authorization"));
-    if (!token) return tl::unexpected(make_unauthorized_response(request));
+    const Result<Principal> token = authenticator_->authenticate(
+        get_header(request.headers, "authorization"), roster_->find_member(local_asn_));
+    if (!token) {
+      return tl::unexpected(token.error().code == ErrorCode::kInvalidArgument
+                                ? make_unauthorized_response(token.error().message)
+                                : make_error_response(token.error()));
+    }
     if (!match) return tl::unexpected(std::move(match.error()));
     if (const Result<> access = check_access(*match->route, *token); !access)
       return tl::unexpected(make_error_response(access.error()));
     return AuthorizedRequest{std::move(*match), *token};
   }
 
-  tl::expected<HttpBodyLimit, HttpResponse> check_headers(const HttpRequest& request) const {
+  tl::expected<HttpBodyLimit, HttpResponse> check_headers(const HttpRequest& request) {
     auto authorized = authorize_request(request);
     if (authorized) {
       const Route& route = *authorized->match.route;
-      const Result<> capacity = queue_.check_capacity(route.is_bulk);
+      const AccessScope* scope = authorized->token.scope.get();
+      Result<> capacity = queue_.check_capacity(route.is_bulk);
+      if (scope != nullptr) {
+        capacity = limiter_.admit_request(*scope, route.method != "GET", http_loop_->now());
+        if (capacity) return HttpBodyLimit{std::min(route.max_body_bytes, kMaxScopedBodyBytes)};
+      }
       if (capacity) return HttpBodyLimit{route.max_body_bytes, route.is_bulk};
       authorized = tl::unexpected(make_error_response(capacity.error()));
     }
@@ -115,7 +133,7 @@ class ThreadedApiServer final : public ApiServer {
                  std::move(token),
                  create_reply(route, std::move(respond)),
                  request.arrival_time,
-                 std::string(get_header(request.headers, "if-match"))};
+                 std::string(get_header(request.headers, "if-match")), authenticator_, &signer_};
     QueuedCall queued = make_queued_call(manager_, route, std::move(call));
     // A change takes effect even if its client no longer waits for the response.
     if (request.method == "GET") queued.cancellation = request.disconnection;
@@ -154,11 +172,17 @@ class ThreadedApiServer final : public ApiServer {
   };
 
   Manager& manager_;
+  const Signer& signer_;
+  const Asn local_asn_;
+  std::optional<OidcConfig> oidc_;  // As at the start.
+  std::unique_ptr<OidcProvider> provider_;
   const std::vector<Route> routes_ = list_routes();
   const std::shared_ptr<AsioLoop> http_loop_ = std::make_shared<AsioLoop>();
 
   // Used only on the HTTP thread once it runs.
-  TokenSet tokens_;
+  std::shared_ptr<const Roster> roster_;
+  std::shared_ptr<const Authenticator> authenticator_;
+  ScopeLimiter limiter_;
   std::unique_ptr<HttpServer> http_server_;
   std::map<uint64_t, PendingRequest> pending_requests_;
   uint64_t next_request_id_ = 0;
@@ -170,9 +194,8 @@ class ThreadedApiServer final : public ApiServer {
 }  // namespace
 
 Result<std::unique_ptr<ApiServer>> ApiServer::start(const ApiConfig& config, EventLoop& loop,
-                                                    Manager& manager) {
-  BIFROST_ASSIGN(TokenSet tokens, TokenSet::load(config.tokens));
-  auto server = std::make_unique<ThreadedApiServer>(std::move(tokens), loop, manager);
+                                                    Manager& manager, RosterHolder& roster, const Signer& signer) {
+  auto server = std::make_unique<ThreadedApiServer>(loop, manager, roster, signer);
   BIFROST_TRY(server->listen(config));
   return server;
 }

@@ -10,16 +10,18 @@
 namespace bifrost {
 
 class Manager;
+class RosterHolder;
+class Signer;
 
 // Use it on the manager's thread. Destroy it after `loop` has stopped and before `manager`.
 class ApiServer {
  public:
   static Result<std::unique_ptr<ApiServer>> start(const ApiConfig& config, EventLoop& loop,
-                                                  Manager& manager);
+                                                  Manager& manager, RosterHolder& roster, const Signer& signer);
   virtual ~ApiServer() = default;
 
-  // Replaces the tokens and reads the TLS files again. Other changes need a restart.
-  virtual Result<> reload(const ApiConfig& config) = 0;
+  // Replaces the tokens and grants, and reads the TLS files again. Other changes need a restart.
+  virtual Result<> reload(ApiConfig config) = 0;
 };
 
 }  // namespace bifrost

@@ -1,6 +1,8 @@
+#include "api/list_filter.h"
 #include "api/merged_incident_search.h"
 #include "api/resources.h"
 #include "api/route.h"
+#include "common/protocol_limits.h"
 #include "common/text.h"
 #include "manager/manager.h"
 
@@ -8,13 +10,12 @@ namespace bifrost {
 namespace {
 
 constexpr size_t kDefaultPageSize = 100;
-constexpr size_t kMaxPageSize = 1000;
 constexpr auto kAuditActions = std::to_array<std::string_view>(
     {"incident_opened", "alert_repeated", "incident_closed", "incident_changed",
      "tolerated_rate_set", "link_override_set", "vector_inferred", "flood_measured",
      "lease_requested", "lease_accepted", "lease_refused", "lease_approved", "lease_revoked",
      "lease_revoked_all", "lease_ended", "lease_incident_closed", "note_added", "policy_changed",
-     "access_changed"});
+     "access_changed", "sessions_ended"});
 
 std::string format_cursor(const wire::Event& event) {
   return fmt::format("{}-{}", event.logical_time(), event.writer_id());
@@ -31,13 +32,6 @@ Result<EventOrder> read_cursor(const QueryParameters& query) {
                             quote_text(text));
   }
   return EventOrder{*logical_time, static_cast<int64_t>(*writer_id)};
-}
-
-Result<size_t> read_page_size(const QueryParameters& query) {
-  if (!query.contains("limit")) return kDefaultPageSize;
-  const size_t size = parse_unsigned(query.at("limit"), kMaxPageSize).value_or(0);
-  if (size == 0) return make_input_error("limit must be an integer from 1 to {}", kMaxPageSize);
-  return size;
 }
 
 bool concerns_incident(const wire::Event& event, const std::set<std::string>& ids) {
@@ -71,9 +65,7 @@ class AuditFilter {
       return make_input_error("action is {}; expected one of {}", quote_text(filter.action_),
                               fmt::join(kAuditActions, ", "));
     }
-    if (!query["destination"].empty()) {
-      BIFROST_ASSIGN(filter.destination_, parse_prefix(query["destination"]));
-    }
+    BIFROST_ASSIGN(filter.list_filter_, read_list_filter(query, manager.get_loop().wall_now()));
     return filter;
   }
 
@@ -82,7 +74,7 @@ class AuditFilter {
   }
 
   // True if collect_incident_ids() must see every event first.
-  bool needs_incident_ids() const { return destination_.has_value(); }
+  bool needs_incident_ids() const { return list_filter_.destination.has_value(); }
 
   // Only the opening of an incident names its destination, and the log is read newest first.
   void collect_incident_ids(const wire::Event& event) {
@@ -91,20 +83,26 @@ class AuditFilter {
     }
   }
 
+  // An event's logical time is never behind its wall time, so no earlier event is selected either.
+  bool precedes_start(const wire::Event& event) const {
+    return from_unix_ms(event.logical_time()) + kMaxClockSkew < list_filter_.start_time;
+  }
+
   bool operator()(const wire::Event& event) const {
-    return !event.has_lease_samples() && !event.incident().has_snapshot() &&
+    const WallTime time = from_unix_ms(get_record_unix_ms(event));
+    return list_filter_.selects_interval(time, time) && !event.has_lease_samples() && !event.incident().has_snapshot() &&
            !event.has_incident_merge() &&
            !redundant_copies_.contains({event.writer_id(), event.sequence()}) &&
            (incident_ids_.empty() || concerns_incident(event, incident_ids_)) &&
            (actor_.empty() || normalize_text(event.actor()) == actor_) &&
-           (!destination_ || concerns_destination(event)) &&
+           (!list_filter_.destination || concerns_destination(event)) &&
            (action_.empty() || convert_audit_record(event).at("action") == action_);
   }
 
  private:
   bool overlaps_destination(const wire::TrafficFilter& message) const {
     const Result<TrafficFilter> filter = from_wire(message);
-    return filter && filter->destination.overlaps(*destination_);
+    return filter && list_filter_.selects_destination(get_owned_prefix(*filter));
   }
 
   bool concerns_destination(const wire::Event& event) const {
@@ -120,14 +118,15 @@ class AuditFilter {
   std::set<EventId> redundant_copies_;
   std::string actor_;
   std::string action_;
-  std::optional<Prefix> destination_;
+  ListFilter list_filter_;
 };
 
 void send_audit_page(Manager& manager, const AuditFilter& is_selected, EventOrder end,
                      size_t page_size, const ApiReply& reply) {
-  const auto send_page = [reply, page_size, history = manager.get_log().get_state()](
+  const auto send_page = [reply, page_size, is_selected, history = manager.get_log().get_state()](
                              Result<std::vector<wire::Event>> result) {
     if (!result) return reply.send_error(result.error());
+    std::erase_if(*result, std::bind_front(&AuditFilter::precedes_start, std::cref(is_selected)));
     reply.send([events = std::move(*result), page_size, history] {
       return make_json_response(
           {{"records", convert_all(events, convert_audit_record)},
@@ -136,23 +135,25 @@ void send_audit_page(Manager& manager, const AuditFilter& is_selected, EventOrde
     });
   };
   auto& log = manager.get_log();
-  if (!is_selected.needs_incident_ids()) {
-    return log.read_backward(end, page_size, is_selected, send_page);
-  }
   const auto filter = std::make_shared<AuditFilter>(is_selected);
+  // The events before the start fill the page, which ends the scan.
+  const auto fills_page = [filter](const wire::Event& event) {
+    return filter->precedes_start(event) || (*filter)(event);
+  };
+  if (!filter->needs_incident_ids()) return log.read_backward(end, page_size, fills_page, send_page);
   const auto collect_ids = [filter](const wire::Event& event) {
     filter->collect_incident_ids(event);
     return false;
   };
   log.read_backward(end, 1, collect_ids, [=, &log](Result<std::vector<wire::Event>> result) {
     if (!result) return send_page(std::move(result));
-    log.read_backward(end, page_size, std::move(*filter), send_page);
+    log.read_backward(end, page_size, fills_page, send_page);
   });
 }
 
 Result<> list_audit_records(Manager& manager, const ApiCall& call) {
   BIFROST_ASSIGN(const EventOrder end, read_cursor(call.query));
-  BIFROST_ASSIGN(const size_t page_size, read_page_size(call.query));
+  BIFROST_ASSIGN(const size_t page_size, read_page_size(call.query, kDefaultPageSize));
   BIFROST_ASSIGN(const AuditFilter is_selected, AuditFilter::create(call.query, manager));
   const auto id = call.query.find("incident");
   if (id == call.query.end() || id->second.empty() ||
@@ -179,7 +180,7 @@ void add_audit_routes(std::vector<Route>& routes) {
        .path = "/v1/audit",
        .handle = list_audit_records,
        .access = Access::kReadOnly,
-       .query_names = {"action", "actor", "before", "destination", "incident", "limit"},
+       .query_names = {"action", "actor", "before", "destination", "incident", "limit", "since", "until"},
        .needs_history = true});
 }
 

@@ -35,7 +35,8 @@ Result<> get_file(Manager&, const ApiCall& call) {
 }  // namespace
 
 void add_console_routes(std::vector<Route>& routes) {
-  routes.push_back({"GET", "/", get_file, Access::kPublic});
+  // An OpenID provider returns to it with parameters for the console.
+  routes.push_back({.method = "GET", .path = "/", .handle = get_file, .access = Access::kPublic, .ignores_query = true});
   for (const auto& [path, content] : kContentByPath) {
     routes.push_back({"GET", path, get_file, Access::kPublic});
   }

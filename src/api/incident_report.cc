@@ -6,6 +6,7 @@
 
 #include "api/path_diagram.h"
 #include "api/sample_header.h"
+#include "api/timeline_report.h"
 
 namespace bifrost {
 namespace {
@@ -107,6 +108,16 @@ Section describe_limits(const Json& limits, const MemberDirectory& members) {
          describe_lease_state(limit), describe_lease_expiry(limit), describe_drop_count(limit),
          loss.is_null() ? "unknown" : format_percentage(loss), describe_evidence(limit),
          describe_lease_rate(limit), describe_traffic(limit)});
+  }
+  return section;
+}
+
+Section describe_shared_limits(const Json& limits, const MemberDirectory& members) {
+  Section section{.title = "Limits for a wider prefix",
+                  .column_names = {"Member", "Link", "Placement", "State"}};
+  for (const Json& limit : limits) {
+    section.rows.push_back({members.get_label(limit.at("asn")), describe_link(limit),
+                            limit.at("placement"), limit.at("state")});
   }
   return section;
 }
@@ -368,9 +379,14 @@ Document describe_incident(const Json& incident) {
                                   format_percentage(incident.at("capacity_fraction")),
                                   overload.value("explanation", ""))});
   }
+  if (incident.value("shared", false)) {
+    document.push_back({.paragraph = "This traffic is part of a wider incident, which the "
+                                     "network's operator manages."});
+  }
   add_harm_warnings(incident.at("limits"), members, document);
   add_ineffective_rule_warnings(incident, members, document);
   add_redirect(incident.value("redirect", Json()), document);
+  document.push_back(describe_volumes(incident.value("volumes", Json())));
   document.push_back(describe_entries("Ingress", incident.at("ingress"), members));
   if (incident.at("ingress").empty()) document.back().paragraph = "No entry has a flood verdict.";
   for (const auto& [title, list] :
@@ -382,6 +398,7 @@ Document describe_incident(const Json& incident) {
   document.insert(document.end(),
                   {describe_boundaries(incident.at("boundaries"), members),
                    describe_limits(incident.at("limits"), members),
+describe_shared_limits(incident.value("shared_limits", Json::array()), members),
                    describe_proposals(incident.value("proposals", Json::array()), members),
                    describe_overrides(incident.at("overrides"), members),
                    {.title = "Path, from the victim upstream",

@@ -1,11 +1,11 @@
 #include <set>
 
 #include "api/alert_request.h"
-#include "api/incident_report.h"
 #include "api/override_request.h"
 #include "api/resources.h"
 #include "api/route.h"
 #include "api/versions.h"
+#include "api/visible_incident.h"
 #include "capture/capture_file.h"
 #include "common/metrics.h"
 #include "common/protocol_limits.h"
@@ -17,59 +17,59 @@
 namespace bifrost {
 namespace {
 
-// What an incident's JSON needs from the manager, copied for use on the HTTP thread.
-class IncidentConverter {
- public:
-  explicit IncidentConverter(Manager& manager)
-      : roster_(manager.get_roster()),
-        local_asn_(manager.get_transport().get_local_node().asn),
-        history_(manager.get_log().get_state()) {}
-
-  Json convert(const IncidentView& incident) const {
-    Json json = convert_incident(incident, *roster_, local_asn_);
-    json["history"] = to_string(history_);
-    json["tolerated_automatic"] = incident.is_rate_automatic;
-    if (incident.silenced_until)
-      json["silenced_until_unix_s"] = to_unix_seconds(*incident.silenced_until);
-    return json;
-  }
-
- private:
-  std::shared_ptr<const Roster> roster_;
-  Asn local_asn_;
-  HistoryState history_;
-};
-
 Result<std::optional<Version>> read_version(Manager& manager, const ApiCall& call) {
   return read_request_version(manager.get_registers(), manager.get_loop(), call);
+}
+
+Result<const IncidentRecord*> find_changed_root(Manager& manager, const Principal& token,
+                                                const IncidentChange& change) {
+  const std::string& id = change.record_id.empty() ? change.incident.id : change.record_id;
+  if (const auto root = find_visible_root(manager, token, id)) return root;
+  return make_error(ErrorCode::kUnavailable, "the change has joined a wider incident");
 }
 
 // `subject` names the change in the error for an unconfirmed one. An alert has none, because its
 // sender must not take the error for a refusal.
 ChangeCallback make_change_callback(Manager& manager, const ApiCall& call,
                                     std::string_view subject = {}) {
-  return [&manager, reply = call.reply, subject](Result<IncidentChange> result) {
+  return [&manager, reply = call.reply, token = call.token, subject](Result<IncidentChange> result) {
     if (!result) return reply.send_error(result.error());
-    reply.send([converter = IncidentConverter(manager), change = std::move(*result), subject] {
-      if (!subject.empty() && !change.outcome.is_confirmed()) {
-        return make_unconfirmed_response(
-            fmt::format("{} of incident {}", subject, change.incident.id), change.outcome);
-      }
-      Json json = converter.convert(change.incident);
+    VisibleIncident incident;
+    if (token.scope) {
+      const auto root = find_changed_root(manager, token, *result);
+      if (!root) return reply.send_error(root.error());
+      incident = IncidentReader(manager, token, false).read_incident(**root);
+    } else {
+      incident.view = std::move(result->incident);
+    }
+    reply.send([converter = IncidentConverter(manager), incident = std::move(incident),
+                change = std::move(*result), subject] {
+      const std::string& id = incident.view.id;
+      if (!subject.empty() && !change.outcome.is_confirmed())
+        return make_unconfirmed_response(fmt::format("{} of incident {}", subject, id), change.outcome);
+      Json json = converter.convert(incident);
       json["copy_count"] = change.copy_count;
       json["confirmed"] = change.outcome.is_confirmed();
       json["new"] = change.is_new;
       HttpResponse response = make_json_response(json, change.is_new ? 201 : 200);
-      if (change.is_new) response.headers["Location"] = "/v1/incidents/" + change.incident.id;
+      if (change.is_new) response.headers["Location"] = "/v1/incidents/" + id;
       return response;
     });
   };
 }
 
+void set_sender(const Principal& token, Alert& alert) {
+  alert.actor = token.name;
+  alert.scope = token.scope;
+  alert.is_scoped = token.scope != nullptr;
+  // It would scale the limits while the probes count nothing.
+  if (alert.is_scoped) alert.observed_rate.reset();
+}
+
 Result<> submit_alert(Manager& manager, const ApiCall& call) {
   BIFROST_ASSIGN(Alert alert, parse_alert_request(call.body));
   BIFROST_ASSIGN(alert.version, read_version(manager, call));
-  alert.actor = call.token.name;
+  set_sender(call.token, alert);
   manager.get_incidents().submit_alert(alert, make_change_callback(manager, call));
   return {};
 }
@@ -84,7 +84,14 @@ Result<Duration> read_silence(const QueryParameters& query) {
 }
 
 Result<> close_incident(Manager& manager, const ApiCall& call) {
-  BIFROST_ASSIGN(const Duration silence, read_silence(call.query));
+  BIFROST_ASSIGN(std::optional<Duration> silence, read_silence(call.query));
+  // The detector protects the member's own links too.
+  if (call.token.scope) {
+    if (silence > 0s) return make_error(ErrorCode::kForbidden, "a scoped token may not set silence_s");
+    silence.reset();
+    BIFROST_ASSIGN(const IncidentRecord* root, find_visible_root(manager, call.token, call.id));
+    BIFROST_TRY(check_scoped_close(manager.get_incidents().get_catalog(), *root));
+  }
   BIFROST_ASSIGN(const auto version, read_version(manager, call));
   manager.get_incidents().close_incident(
       call.id, call.token.name, make_change_callback(manager, call, "the close"), version, silence);
@@ -154,40 +161,6 @@ Result<> set_link_override(Manager& manager, const ApiCall& call) {
   return {};
 }
 
-Result<> list_incidents(Manager& manager, const ApiCall& call) {
-  BIFROST_ASSIGN(const auto state, call.get_choice("state", {"all", "open", "closed"}));
-  std::vector<IncidentView> incidents = manager.get_incidents().list_incidents();
-  std::erase_if(incidents, [&](const IncidentView& incident) {
-    return state == (incident.is_open() ? "closed" : "open");
-  });
-  call.reply.send([incidents = std::move(incidents), history = manager.get_log().get_state()] {
-    return make_json_response({{"incidents", convert_all(incidents, convert_incident_summary)},
-                               {"history", to_string(history)}});
-  });
-  return {};
-}
-
-Result<> send_incident(Manager& manager, const ApiCall& call, std::string_view format) {
-  BIFROST_ASSIGN(IncidentView incident, manager.get_incidents().get_incident(call.id));
-  call.reply.send([converter = IncidentConverter(manager), incident = std::move(incident),
-                   format]() -> HttpResponse {
-    const Json json = converter.convert(incident);
-    if (format == "json") return make_json_response(json);
-    if (format == "dot") return {200, draw_incident_dot(json), "text/vnd.graphviz; charset=utf-8"};
-    return {200, render_markdown(describe_incident(json)), "text/markdown; charset=utf-8"};
-  });
-  return {};
-}
-
-Result<> get_incident(Manager& manager, const ApiCall& call) {
-  return send_incident(manager, call, "json");
-}
-
-Result<> get_report(Manager& manager, const ApiCall& call) {
-  BIFROST_ASSIGN(const auto format, call.get_choice("format", {"markdown", "json", "dot"}));
-  return send_incident(manager, call, format);
-}
-
 Result<> add_samples(Manager& manager, const ApiCall& call) {
   constexpr size_t kMaxSetSize = 1 << 17;  // Bounds the memory that a large capture takes.
   const TimePoint now = manager.get_loop().now();
@@ -221,19 +194,21 @@ Result<> add_samples(Manager& manager, const ApiCall& call) {
 // Replies once every alert of an Alertmanager notification has an outcome.
 class NotificationReply {
  public:
-  NotificationReply(ApiReply reply, size_t alert_count)
-      : reply_(std::move(reply)), pending_count_(alert_count) {
+  NotificationReply(Manager& manager, const ApiCall& call, size_t alert_count)
+      : manager_(manager), token_(call.token), reply_(call.reply), pending_count_(alert_count) {
     send_if_complete();
   }
 
   void add_outcome(const Result<IncidentChange>& change) {
-    if (change) {
-      incident_ids_.insert(change->incident.id);
+    const auto root = change.and_then(std::bind_front(find_changed_root, std::ref(manager_), token_));
+    if (root) {
+      incident_ids_.insert((*root)->id);
       is_confirmed_ &= change->outcome.is_confirmed();
     } else {
-      report_ignored_alert("alertmanager", "an Alertmanager alert", change.error());
+      // A customer's mistake is not the member's to correct.
+      if (!token_.scope) report_ignored_alert("alertmanager", "an Alertmanager alert", root.error());
       // Alertmanager repeats the notification only after a 5xx status, so the highest one wins.
-      if (HttpResponse response = make_error_response(change.error());
+      if (HttpResponse response = make_error_response(root.error());
           response.status > failure_.status) {
         failure_ = std::move(response);
       }
@@ -250,6 +225,8 @@ class NotificationReply {
     reply_.send([response = failure_] { return response; });
   }
 
+  Manager& manager_;
+  Principal token_;
   ApiReply reply_;
   size_t pending_count_;
   std::set<std::string> incident_ids_;
@@ -260,7 +237,7 @@ class NotificationReply {
 Result<> handle_alertmanager_notification(Manager& manager, const ApiCall& call) {
   BIFROST_ASSIGN(auto alerts, parse_alertmanager_notification(call.body));
   BIFROST_ASSIGN(const auto version, read_version(manager, call));
-  const auto reply = std::make_shared<NotificationReply>(call.reply, alerts.size());
+  const auto reply = std::make_shared<NotificationReply>(manager, call, alerts.size());
   std::vector<Alert> valid_alerts;
   for (Result<AlertmanagerAlert>& element : alerts) {
     if (!element) {
@@ -268,14 +245,16 @@ Result<> handle_alertmanager_notification(Manager& manager, const ApiCall& call)
       continue;
     }
     auto& [alert, ignored_fields] = *element;
-    if (!ignored_fields.empty()) {
+    if (call.token.scope) {
+      alert.tolerated_rate.reset();
+    } else if (!ignored_fields.empty()) {
       get_counter("alertmanager_ignored_fields_total", "Malformed optional fields of alerts.")
           .Increment(double(ignored_fields.size()));
       record_warning("alertmanager_field",
                      fmt::format("ignored in the Alertmanager alert for {}: {}",
                                  alert.filter.destination, fmt::join(ignored_fields, "; ")));
     }
-    alert.actor = call.token.name;
+    set_sender(call.token, alert);
     alert.version = version;
     valid_alerts.push_back(std::move(alert));
   }
@@ -288,22 +267,13 @@ Result<> handle_alertmanager_notification(Manager& manager, const ApiCall& call)
 }  // namespace
 
 void add_incident_routes(std::vector<Route>& routes) {
+  add_incident_list_route(routes);
+  add_history_routes(routes);
   routes.push_back({.method = "POST",
                     .path = "/v1/incidents",
                     .handle = submit_alert,
                     .max_body_bytes = kMaxJsonBodyBytes,
-                    .checks_later_changes = true});
-  routes.push_back({.method = "GET",
-                    .path = "/v1/incidents",
-                    .handle = list_incidents,
-                    .access = Access::kReadOnly,
-                    .query_names = {"state"},
-                    .needs_history = true});
-  routes.push_back({.method = "GET",
-                    .path = "/v1/incidents/{id}",
-                    .handle = get_incident,
-                    .access = Access::kReadOnly,
-                    .needs_history = true});
+                    .checks_later_changes = true, .scoped_access = ScopedAccess::kByHandler});
   routes.push_back({.method = "PATCH",
                     .path = "/v1/incidents/{id}",
                     .handle = set_tolerated_rate,
@@ -315,18 +285,12 @@ void add_incident_routes(std::vector<Route>& routes) {
                     .handle = close_incident,
                     .query_names = {"silence_s"},
                     .needs_history = true,
-                    .checks_later_changes = true});
+                    .checks_later_changes = true, .scoped_access = ScopedAccess::kIncident});
   routes.push_back({.method = "POST",
                     .path = "/v1/incidents/{id}/overrides",
                     .handle = set_link_override,
                     .needs_history = true,
                     .checks_later_changes = true});
-  routes.push_back({.method = "GET",
-                    .path = "/v1/incidents/{id}/report",
-                    .handle = get_report,
-                    .access = Access::kReadOnly,
-                    .query_names = {"format"},
-                    .needs_history = true});
   routes.push_back({.method = "POST",
                     .path = "/v1/incidents/{id}/samples",
                     .handle = add_samples,
@@ -337,7 +301,7 @@ void add_incident_routes(std::vector<Route>& routes) {
                     .path = "/v1/webhooks/alertmanager",
                     .handle = handle_alertmanager_notification,
                     .max_body_bytes = 4 * kMaxJsonBodyBytes,
-                    .checks_later_changes = true});
+                    .checks_later_changes = true, .scoped_access = ScopedAccess::kByHandler});
 }
 
 }  // namespace bifrost

@@ -1,4 +1,5 @@
 #include "api/abuse_report.h"
+#include "api/list_filter.h"
 #include "api/merged_incident_search.h"
 #include "api/resources.h"
 #include "api/route.h"
@@ -26,14 +27,21 @@ DecisionService::Callback make_decision_callback(const ApiCall& call) {
 
 Result<> list_leases(Manager& manager, const ApiCall& call) {
   BIFROST_ASSIGN(const auto state, call.get_choice("state", {"current", "ended"}));
+  BIFROST_ASSIGN(const auto filter, read_list_filter(call.query, manager.get_loop().wall_now()));
   OrderService& orders = manager.get_orders();
-  orders.fetch_leases([&orders, lists_ended = state == "ended", reply = call.reply](
-                          std::vector<wire::LeaseStatus> live_leases, bool is_complete) {
-    reply.send(
-        [leases = lists_ended ? orders.list_ended_leases() : std::move(live_leases), is_complete] {
-          return make_json_response(
-              {{"leases", convert_all(leases, convert_lease)}, {"complete", is_complete}});
-        });
+  orders.fetch_leases([&orders, filter, lists_ended = state == "ended", reply = call.reply](
+                          std::vector<wire::LeaseStatus> leases, bool is_complete) {
+    if (lists_ended) leases = orders.list_ended_leases();
+    if (filter.destination) {
+      std::erase_if(leases, [&](const wire::LeaseStatus& lease) {
+        const Result<Prefix> prefix = from_wire(get_owned_prefix(lease.limit().filter()));
+        return !prefix || !filter.selects_destination(*prefix);
+      });
+    }
+    reply.send([leases = std::move(leases), is_complete] {
+      return make_json_response(
+          {{"leases", convert_all(leases, convert_lease)}, {"complete", is_complete}});
+    });
   });
   return {};
 }
@@ -137,7 +145,7 @@ void add_lease_routes(std::vector<Route>& routes) {
                     .path = "/v1/leases",
                     .handle = list_leases,
                     .access = Access::kReadOnly,
-                    .query_names = {"state"},
+                    .query_names = {"destination", "state"},
                     .needs_history = true});
   // A revocation is an emergency stop, so it waits for no catch-up and no quorum read.
   routes.push_back({.method = "DELETE",

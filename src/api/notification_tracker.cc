@@ -6,6 +6,8 @@
 
 #include "api/incident_report.h"
 #include "api/resources.h"
+#include "api/timeline.h"
+#include "api/timeline_report.h"
 #include "api/verdict_text.h"
 #include "evidence/round_result.h"
 
@@ -17,9 +19,10 @@ std::vector<Json> NotificationTracker::find_notifications(
   std::vector<Json> notifications;
   std::set<std::string_view> subject_ids;
   for (const IncidentView& incident : incidents) {
-    if (!incident.is_open() && *incident.closed_at < start_time_) continue;
     subject_ids.insert(incident.id);
-    check_incident(incident, now, notifications);
+    if (incident.is_open() || *incident.closed_at >= start_time_)
+      check_incident(incident, now, notifications);
+    if (!incident.is_open()) check_close(incident, now, notifications);
   }
   for (const wire::LeaseStatus& lease : leases) {
     subject_ids.insert(lease.lease_id());
@@ -68,6 +71,35 @@ void NotificationTracker::check_incident(const IncidentView& incident, TimePoint
          {"incident_id", incident.id},
          {"incident", convert_incident_summary(incident)}});
   }
+}
+
+std::vector<const IncidentRecord*> NotificationTracker::select_unreported_closes(
+    std::vector<const IncidentRecord*> closed_primaries) {
+  std::set<std::string> previous_ids = std::exchange(reported_closed_ids_, {});
+  std::erase_if(closed_primaries, [&](const IncidentRecord* primary) {
+    return primary->closure->value.time < start_time_ - kRepeatedCloseAge ||
+           reported_closed_ids_.insert(previous_ids.extract(primary->id)).inserted;
+  });
+  return closed_primaries;
+}
+
+void NotificationTracker::check_close(const IncidentView& incident, TimePoint now,
+                                      std::vector<Json>& output) {
+  const std::string id = "incident_closed/" + incident.id;
+  if (!observe_condition(id, incident.id, kClosedHoldTime, now)) return;
+  reported_closed_ids_.insert(incident.id);
+  Json json = convert_incident_summary(incident);
+  const Json& volumes = json["volumes"] = convert_volumes(incident);
+  std::string text =
+      fmt::format("Incident {} was closed by {} after {:.0f} s: {}", incident.id, incident.closed_by,
+                  std::max(0.0, to_seconds(*incident.closed_at - incident.opened_at)),
+                  describe_traffic(json));
+  if (!volumes.is_null()) text += "; " + summarize_volumes(volumes);
+  output.push_back({{"id", id},
+                    {"event", "incident_closed"},
+                    {"text", text + "."},
+                    {"incident_id", incident.id},
+                    {"incident", std::move(json)}});
 }
 
 // A link gets one notification, with its proposals if it has any.

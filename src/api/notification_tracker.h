@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "api/json.h"
@@ -20,12 +21,21 @@ class NotificationTracker {
   // An alert that is sent to several replicas opens a duplicate at each, until their events meet.
   static constexpr Duration kOpenedHoldTime = 500ms;
 
-  // Incidents that were closed before `start_time` are not reported.
+  // The members report their final drop counts within this time.
+  static constexpr Duration kClosedHoldTime = 2s;
+  // For as long as a delivery is retried, the previous process may not have delivered a close.
+  static constexpr Duration kRepeatedCloseAge = 10min;
+
+  // Of the incidents that were closed before `start_time`, only the recent closes are reported.
   explicit NotificationTracker(WallTime start_time) : start_time_(start_time) {}
 
   // `leases` are the live ones in this member's network. Each result has "id", "event" and "text".
   std::vector<Json> find_notifications(const std::vector<IncidentView>& incidents,
                                        const std::vector<wire::LeaseStatus>& leases, TimePoint now);
+
+  // Returns those of `closed_primaries` that find_notifications() still needs, with their history.
+  std::vector<const IncidentRecord*> select_unreported_closes(
+      std::vector<const IncidentRecord*> closed_primaries);
 
  private:
   struct Condition {
@@ -39,11 +49,13 @@ class NotificationTracker {
   bool observe_condition(const std::string& id, const std::string& subject_id, Duration hold_time,
                          TimePoint now);
   void check_incident(const IncidentView& incident, TimePoint now, std::vector<Json>& output);
+  void check_close(const IncidentView& incident, TimePoint now, std::vector<Json>& output);
   void check_entries(const IncidentView& incident, TimePoint now, std::vector<Json>& output);
   void check_lease(const wire::LeaseStatus& lease, TimePoint now, std::vector<Json>& output);
 
   WallTime start_time_;
   std::map<std::string, Condition> conditions_;
+  std::set<std::string> reported_closed_ids_;
 };
 
 }  // namespace bifrost

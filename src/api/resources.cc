@@ -66,20 +66,6 @@ Json convert_wire_filter(const wire::TrafficFilter& message) {
                 : Json{{"destination", nullptr}, {"vector", nullptr}, {"match", nullptr}};
 }
 
-Json convert_rule(const wire::Limit& limit) {
-  Json json = convert_wire_filter(limit.filter());
-  json["link"] = limit.link();
-  json["direction"] = to_string(limit.direction());
-  json["placement"] = to_string(limit.placement());
-  json["rate_pps"] = limit.rate_pps();
-  if (limit.rate_bps() > 0) json["rate_bps"] = limit.rate_bps();
-  if (limit.has_classes()) {
-    json["classes"] = {{"verified_pps", limit.classes().verified_pps()},
-                       {"retransmitted_pps", limit.classes().retransmitted_pps()}};
-  }
-  return json;
-}
-
 // Another member may have written the description.
 Json convert_peer(const wire::Peer& peer) {
   Json json = Json::object();
@@ -203,6 +189,20 @@ std::string get_audited_action(const wire::LeaseEvent& event) {
 }
 
 }  // namespace
+
+Json convert_rule(const wire::Limit& limit) {
+  Json json = convert_wire_filter(limit.filter());
+  json["link"] = limit.link();
+  json["direction"] = to_string(limit.direction());
+  json["placement"] = to_string(limit.placement());
+  json["rate_pps"] = limit.rate_pps();
+  if (limit.rate_bps() > 0) json["rate_bps"] = limit.rate_bps();
+  if (limit.has_classes()) {
+    json["classes"] = {{"verified_pps", limit.classes().verified_pps()},
+                       {"retransmitted_pps", limit.classes().retransmitted_pps()}};
+  }
+  return json;
+}
 
 Json convert_entry(const IncidentView& incident, const Findings::Entry& entry,
                    wire::Verdict implied_verdict) {

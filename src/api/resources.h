@@ -18,6 +18,7 @@ Json convert_entry(const IncidentView& incident, const wire::IncidentFindings::E
                    wire::Verdict implied_verdict);
 Json convert_proposal(const IncidentView& incident,
                       const wire::IncidentFindings::Proposal& proposal);
+Json convert_rule(const wire::Limit& limit);
 Json convert_lease(const wire::LeaseStatus& lease);
 Json convert_audit_record(const wire::Event& event);
 Json convert_prefixes(const std::vector<Prefix>& prefixes);

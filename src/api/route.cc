@@ -25,6 +25,7 @@ std::optional<std::string_view> match_path(std::string_view pattern, std::string
 }
 
 Result<QueryParameters> read_query(const Route& route, std::string_view target) {
+  if (route.ignores_query) return QueryParameters();
   BIFROST_ASSIGN(QueryParameters query, parse_query(target));
   for (const auto& [name, value] : query) {
     if (std::ranges::count(route.query_names, name) == 0) {

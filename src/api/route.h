@@ -11,7 +11,9 @@
 
 namespace bifrost {
 
+class Authenticator;
 class Manager;
+class Signer;
 
 inline constexpr size_t kMaxJsonBodyBytes = 1 << 20;
 inline constexpr size_t kMaxCaptureBytes = 64 << 20;
@@ -41,6 +43,8 @@ struct ApiCall {
   ApiReply reply;
   std::optional<TimePoint> arrival_time;  // See HttpRequest.
   std::string if_match;                   // See api/versions.h.
+  std::shared_ptr<const Authenticator> authenticator;  // These two are for a sign-in.
+  const Signer* signer = nullptr;
 
   // Returns the query parameter's value, which must be one of `choices`; by default the first.
   Result<std::string_view> get_choice(const std::string& name,
@@ -68,6 +72,7 @@ struct Route {
   bool is_bulk = false;               // Runs after other requests and is the first to be refused.
   bool checks_later_changes = false;  // After a pause, waits until the history is current.
   ScopedAccess scoped_access = ScopedAccess::kNone;
+  bool ignores_query = false;
 };
 
 struct RouteMatch {
@@ -89,6 +94,9 @@ std::vector<Route> list_routes();
 void add_audit_routes(std::vector<Route>& routes);
 void add_console_routes(std::vector<Route>& routes);
 void add_diagnostic_routes(std::vector<Route>& routes);
+void add_history_routes(std::vector<Route>& routes);
+void add_incident_list_route(std::vector<Route>& routes);
+// Includes the previous two.
 void add_incident_routes(std::vector<Route>& routes);
 void add_lease_routes(std::vector<Route>& routes);
 void add_session_routes(std::vector<Route>& routes);

@@ -11,7 +11,6 @@ namespace bifrost {
 namespace {
 
 constexpr size_t kMinTokenLength = 16;
-constexpr size_t kMaxTokenFileBytes = 4096;
 
 std::array<uint8_t, 32> hash_token(std::string_view token) {
   std::array<uint8_t, 32> hash{};
@@ -35,8 +34,18 @@ Result<std::string> parse_token(std::string_view text) {
   return std::string(text);
 }
 
+std::optional<std::string> parse_authorization(std::string_view authorization) {
+  const size_t separator = authorization.find(' ');
+  if (separator == std::string_view::npos ||
+      normalize_text(authorization.substr(0, separator)) != "bearer") {
+    return std::nullopt;
+  }
+  const Result<std::string> token = parse_token(authorization.substr(separator));
+  return token ? std::optional(*token) : std::nullopt;
+}
+
 Result<std::string> read_token_file(const std::filesystem::path& path) {
-  BIFROST_ASSIGN(const std::string content, read_file(path, kMaxTokenFileBytes));
+  BIFROST_ASSIGN(const std::string content, read_file(path, kMaxTokenBytes));
   Result<std::string> token = parse_token(content);
   if (!token) return make_input_error("{}: {}", path.string(), token.error().message);
   return token;
@@ -56,12 +65,7 @@ Result<TokenSet> TokenSet::load(const std::vector<TokenConfig>& configs) {
 }
 
 const TokenConfig* TokenSet::find_token(std::string_view authorization) const {
-  const size_t separator = authorization.find(' ');
-  if (separator == std::string_view::npos ||
-      normalize_text(authorization.substr(0, separator)) != "bearer") {
-    return nullptr;
-  }
-  const Result<std::string> token = parse_token(authorization.substr(separator));
+  const std::optional<std::string> token = parse_authorization(authorization);
   if (!token) return nullptr;
   const auto entry = std::ranges::find(entries_, hash_token(*token), &Entry::hash);
   return entry == entries_.end() ? nullptr : &entry->config;

@@ -4,6 +4,7 @@
 #include <array>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,6 +12,9 @@
 #include "common/result.h"
 
 namespace bifrost {
+
+// Leaves room for the other headers of a request.
+inline constexpr size_t kMaxTokenBytes = 12 << 10;
 
 enum class TokenRole { kReadOnly, kOperator };
 
@@ -21,6 +25,7 @@ struct Principal {
   std::string name;
   TokenRole role = TokenRole::kReadOnly;
   std::shared_ptr<const AccessScope> scope;  // Null: the whole member.
+  std::optional<uint64_t> session_start_time_us;  // Only for a session.
 };
 
 struct TokenConfig : Principal {
@@ -29,6 +34,8 @@ struct TokenConfig : Principal {
 
 // Strips a byte order mark and surrounding whitespace, and checks the length and characters.
 Result<std::string> parse_token(std::string_view text);
+// Returns the token in the value of an Authorization header.
+std::optional<std::string> parse_authorization(std::string_view authorization);
 Result<std::string> read_token_file(const std::filesystem::path& path);
 
 class TokenSet {

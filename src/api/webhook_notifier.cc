@@ -6,6 +6,8 @@ namespace bifrost {
 namespace {
 
 constexpr Duration kNotificationPollInterval = 1s;
+// All open incidents may close themselves at once.
+constexpr size_t kMaxNotifiedCloseCount = 2048;
 
 }  // namespace
 
@@ -21,8 +23,16 @@ void WebhookNotifier::send_notifications() {
   const NodeId& node = manager_.get_transport().get_local_node();
   std::vector<wire::LeaseStatus> leases = manager_.get_orders().list_leases();
   manager_.get_orders().get_decisions().describe_revocations(leases);
-  for (Json& notification :
-       tracker_.find_notifications(manager_.get_incidents().list_incidents(), leases, loop.now())) {
+  const IncidentService& service = manager_.get_incidents();
+  const IncidentCatalog& catalog = service.get_catalog();
+  std::vector<IncidentView> incidents;
+  for (const IncidentRecord* primary : catalog.get_open_primaries())
+    incidents.push_back(service.build_view(*primary, false));
+  for (const IncidentRecord* primary :
+       tracker_.select_unreported_closes(catalog.get_closed_primaries(kMaxNotifiedCloseCount))) {
+    incidents.push_back(service.build_view(*primary, true));
+  }
+  for (Json& notification : tracker_.find_notifications(incidents, leases, loop.now())) {
     notification["asn"] = node.asn.value;
     notification["manager"] = node.name;
     notification["unix_s"] = to_unix_seconds(loop.wall_now());

@@ -16,21 +16,8 @@ constexpr Duration kMaxWebhookRetryDelay = 60s;
 constexpr Duration kMaxWebhookRetryAfter = 10min;
 
 Result<WebhookConfig> parse_webhook_url(std::string_view url) {
-  const size_t scheme_end = url.find("://");
-  const std::string scheme = normalize_text(url.substr(0, scheme_end));
-  const auto is_allowed = [](char byte) { return byte > ' ' && byte < 0x7F && byte != '#'; };
-  if (scheme_end == std::string_view::npos || (scheme != "http" && scheme != "https") ||
-      !std::ranges::all_of(url, is_allowed)) {
-    return make_input_error("expected http://HOST[:PORT]/PATH or https://..., percent-encoded");
-  }
-  const size_t server_end = std::min(url.find_first_of("/?", scheme_end + 3), url.size());
-  WebhookConfig config{std::string(url.substr(0, server_end)), std::string(url.substr(server_end))};
-  if (!config.target.starts_with('/')) config.target.insert(0, "/");
-  if (config.server_url.find('@') != std::string::npos) {
-    return make_input_error("the URL has a user name; use token_file instead");
-  }
-  BIFROST_TRY(HttpClient::create({.url = config.server_url}));
-  return config;
+  BIFROST_ASSIGN(UrlParts parts, split_url(url));
+  return WebhookConfig{std::move(parts.server_url), std::move(parts.target)};
 }
 
 prometheus::Counter& get_outcome_counter(const char* outcome) {

@@ -63,6 +63,10 @@ Result<> check_manager_files(const ManagerConfig& config) {
   BIFROST_ASSIGN(const TlsCredentials credentials, check_credentials(config.node));
   BIFROST_TRY(TokenSet::load(config.api.tokens));
   for (const TokenConfig& token : config.api.tokens) warn_if_world_readable(token.file);
+  if (const std::optional<OidcConfig>& oidc = config.api.oidc) {
+    BIFROST_TRY(OidcProvider::create(oidc->provider));
+    if (const path& file = oidc->provider.client_secret_file; !file.empty()) warn_if_world_readable(file);
+  }
   if (config.webhook) BIFROST_TRY(WebhookSender::create(*config.webhook));
   if (config.api.tls) BIFROST_TRY(check_tls_files(*config.api.tls));
   BIFROST_ASSIGN(const Membership membership, read_membership(config.roster, config.node.id.asn));

@@ -10,6 +10,7 @@
 #include "app/flow_listener.h"
 #include "app/manager_config.h"
 #include "app/node_runtime.h"
+#include "app/settings_audit.h"
 #include "manager/manager.h"
 #include "manager/manager_metrics.h"
 #include "roster/roster_exchange.h"
@@ -81,9 +82,10 @@ Result<> run_manager(const std::filesystem::path& config_path) {
   Manager manager({loop, transport, roster, roster_loader->get_signer(), *storage}, config.links,
                   config.policy);
   manager.get_incidents().set_prefix_settings(config.prefixes, config.verdict_policy);
-  BIFROST_ASSIGN(const auto api, ApiServer::start(config.api, loop, manager));
+  BIFROST_ASSIGN(const auto api, ApiServer::start(config.api, loop, manager, roster, roster_loader->get_signer()));
   LeaseSampler lease_sampler(manager);
   BIFROST_TRY(manager.start());
+  SettingsAuditor settings_auditor(config.node, manager.get_log());
   std::optional<WebhookNotifier> notifier;
   if (config.webhook) {
     BIFROST_ASSIGN(auto sender, WebhookSender::create(*config.webhook));
@@ -115,6 +117,7 @@ Result<> run_manager(const std::filesystem::path& config_path) {
     BIFROST_TRY(api->reload(reloaded.api));
     BIFROST_TRY(apply_flow_settings(reloaded));
     apply_settings(reloaded, manager);
+    settings_auditor.record_reload(reloaded.node);
     replace_link_nodes(reloaded.own_nodes, own_nodes);
     update_peers();
     return {};

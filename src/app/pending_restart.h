@@ -5,6 +5,9 @@
 
 namespace bifrost {
 
+// `name` is a key of NodeConfig::settings.
+bool is_reloaded_setting(Role role, std::string_view name);
+
 // Compares the file with `config`, and updates the warning and the metric.
 void report_pending_restart(const NodeConfig& config);
 

@@ -17,7 +17,8 @@ std::optional<Alert> decode_alert(const wire::IncidentEvent::Opened& message,
   Alert alert{.filter = *filter,
               .infers_vector = message.infers_vector(),
               .actor = actor,
-              .is_from_webhook = message.is_from_webhook()};
+              .is_from_webhook = message.is_from_webhook(),
+.is_scoped = message.is_scoped()};
   alert.dominant_vectors.assign(message.dominant_vectors().begin(),
                                 message.dominant_vectors().end());
   if (message.has_observed_pps()) alert.observed_rate = PacketRate{message.observed_pps()};
@@ -31,6 +32,7 @@ wire::IncidentEvent::Opened encode_alert(const Alert& alert) {
   *message.mutable_filter() = to_wire(alert.filter);
   message.set_infers_vector(alert.infers_vector);
   message.set_is_from_webhook(alert.is_from_webhook);
+  message.set_is_scoped(alert.is_scoped);
   message.mutable_dominant_vectors()->Assign(alert.dominant_vectors.begin(),
                                              alert.dominant_vectors.end());
   if (alert.observed_rate) message.set_observed_pps(alert.observed_rate->pps);
@@ -39,12 +41,16 @@ wire::IncidentEvent::Opened encode_alert(const Alert& alert) {
   return message;
 }
 
-std::string derive_incident_id(const TrafficFilter& filter, Version version) {
-  const std::string identity = fmt::format("{} {} {}", filter, version.time_us, version.writer_id);
+std::string derive_identifier(std::string_view content, Version version) {
+  const std::string identity = fmt::format("{} {} {}", content, version.time_us, version.writer_id);
   std::array<uint8_t, crypto_generichash_BYTES_MIN> hash{};
   crypto_generichash(hash.data(), hash.size(), to_byte_span(identity).data(), identity.size(),
                      nullptr, 0);
   return fmt::format("{:02x}", fmt::join(std::span(hash).first<8>(), ""));
+}
+
+std::string derive_incident_id(const TrafficFilter& filter, Version version) {
+  return derive_identifier(to_string(filter), version);
 }
 
 }  // namespace bifrost

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/access_scope.h"
 #include "common/bit_rate.h"
 #include "common/packet_rate.h"
 #include "common/register_store.h"
@@ -36,11 +37,16 @@ struct Alert {
   // From If-Match, or the arrival time of a delayed alert. Absent: it follows every known change.
   std::optional<Version> version;
   bool is_from_webhook = false;
+  bool is_scoped = false;                    // A scoped token sent it.
+  std::shared_ptr<const AccessScope> scope;  // Of that token. Not stored.
 };
 
 std::optional<Alert> decode_alert(const wire::IncidentEvent::Opened& message,
                                   const std::string& actor);
 wire::IncidentEvent::Opened encode_alert(const Alert& alert);
+
+// Hashes the `content` and `version` of a request, so that each of its copies gets the same result.
+std::string derive_identifier(std::string_view content, Version version);
 
 // The identifier of the record that an alert opens. Every copy of the alert gets the same one.
 std::string derive_incident_id(const TrafficFilter& filter, Version version);

@@ -26,6 +26,15 @@ void add_snapshot(const FindingsSnapshot& snapshot, Version version, IncidentRec
   ++record.snapshot_version;
 }
 
+void extend_logical_time_range(const wire::Event& event, IncidentRecord& record) {
+  const uint64_t time = event.logical_time();
+  if (record.first_logical_time == 0 || time < record.first_logical_time)
+    record.first_logical_time = time;
+  record.last_logical_time = std::max(record.last_logical_time, time);
+  if (is_timeline_command(event.incident()))
+    record.last_command_logical_time = std::max(record.last_command_logical_time, time);
+}
+
 constexpr Version kUnstoredVersion{UINT64_MAX};
 
 void add_final_state(Versioned<FindingsSnapshot> state, IncidentRecord& primary) {
@@ -48,6 +57,7 @@ RegisterWrite encode_incident_register(const wire::IncidentRegister& value, Vers
   if (value.has_is_refused()) name = "refusal";
   if (value.has_is_closed_again()) name = "repeated close";
   if (value.has_leaves_aggregates()) name = "separation";
+  if (value.has_note()) name = "note " + value.note().id();
   if (value.has_retired()) name = fmt::format("retirement {}", value.retired().refusing_asn());
   return {fmt::format("{}{}/{}", kIncidentKeyPrefix, value.incident_id(), name),
           value.SerializeAsString()};
@@ -63,6 +73,10 @@ const IncidentRecord* IncidentCatalog::apply_incident_register(const wire::Regis
   if (!value.ParseFromString(change.value()) || !validate_name(value.incident_id())) return nullptr;
   IncidentRecord& record = get_record(value.incident_id());
   const Version version = get_version(change);
+  if (value.has_note()) {
+    record.notes[value.note().id()] = value.note();
+    return nullptr;
+  }
   if (value.has_opening()) apply_opening(value.opening(), version, record);
   if (value.has_close()) apply_close(value.close(), version, record);
   if (value.covers_all_vectors()) record.widening_version = version;
@@ -158,6 +172,7 @@ void IncidentCatalog::apply_event(const wire::Event& event) {
                               ? kUnstoredVersion
                               : Version{get_order_time_us(event), event.writer_id()};
   IncidentRecord& record = get_record(change.incident_id());
+  if (event.sequence() != 0) extend_logical_time_range(event, record);
   if (change.has_closed()) {
     const auto add_position = [&](const std::string& id) {
       if (event.sequence() != 0 && records_.contains(id))

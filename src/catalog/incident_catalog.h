@@ -83,8 +83,13 @@ struct IncidentRecord {
   std::set<std::string> closed_merged_ids;
   uint64_t repeated_close_time_us = 0;  // Of an operator's latest close after the first one.
   bool is_successor = false;            // Its alert first joined a record that was closed.
+  std::map<std::string, wire::IncidentNote> notes;  // By id.
 
   // The remaining fields come from the event log.
+  // The range of its events, and the latest of them that is_timeline_command(). 0 for none.
+  uint64_t first_logical_time = 0;
+  uint64_t last_logical_time = 0;
+  uint64_t last_command_logical_time = 0;
   // Of its closing events, which the local disk may still lack.
   std::vector<EventPosition> closing_positions;
   // The findings of the earliest closing event. Like `snapshots`, they are kept only while the
@@ -107,6 +112,12 @@ struct IncidentRecord {
     return (!sole_member || sole_member == other.sole_member) && covers_traffic(other.filter);
   }
 };
+
+// True for the changes of which the registers keep only the latest, but a timeline shows each.
+inline bool is_timeline_command(const wire::IncidentEvent& change) {
+  return change.has_repeated_alert() || change.has_tolerated_pps() ||
+         change.clears_tolerated_rate() || change.has_link_override();
+}
 
 // Derives the register's key from `value`. Each close of an identifier has a key of its own.
 RegisterWrite encode_incident_register(const wire::IncidentRegister& value, Version version);
@@ -135,6 +146,8 @@ class IncidentCatalog {
 
   // Returns null until the opening has arrived, and after the record is removed.
   const IncidentRecord* find_record(const std::string& id) const;
+  // By id. Those without an `alert` are incomplete.
+  const std::map<std::string, IncidentRecord>& get_all_records() const { return records_; }
   // Returns the record that `id` is or is merged into, or null.
   const IncidentRecord* find_primary(const std::string& id) const;
   // Sorted by destination.

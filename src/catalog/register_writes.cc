@@ -30,6 +30,7 @@ class WriteBuilder {
     if (change_.covers_all_vectors()) flag.set_covers_all_vectors(true);
     if (change_.is_refused()) flag.set_is_refused(true);
     if (change_.leaves_aggregates()) flag.set_leaves_aggregates(true);
+    if (change_.has_note()) *flag.mutable_note() = change_.note();
     if (change_.has_retired()) *flag.mutable_retired() = change_.retired();
     if (flag.value_case() != wire::IncidentRegister::VALUE_NOT_SET)
       add_incident_write(std::move(flag));

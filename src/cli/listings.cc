@@ -157,6 +157,12 @@ std::string describe_incident_record(const Json& record) {
   return fmt::to_string(fmt::join(parts, ", "));
 }
 
+Section describe_cursor(const Json& response, std::string_view subject) {
+  const Json& cursor = get_field(response, "next");
+  if (cursor.is_null()) return {};
+  return {.paragraph = fmt::format("For older {}, add --before {}", subject, cursor.get<std::string>())};
+}
+
 }  // namespace
 
 Document describe_incident_list(const Json& response) {
@@ -166,16 +172,19 @@ Document describe_incident_list(const Json& response) {
     const auto describe_current_rate = [&](const char* field) {
       return incident.at("state") == "open" ? describe_measured_rate(incident, field) : "-";
     };
+    const auto describe_count = [&](size_t count) {
+      return incident.value("findings_omitted", false) ? "-" : std::to_string(count);
+    };
     section.rows.push_back({incident.at("id"), incident.at("state"), describe_traffic(incident),
                             format_unix_time(incident.at("opened_unix_s")),
                             describe_current_rate("offered"), describe_current_rate("delivered"),
-                            std::to_string(incident.at("ingress").size()),
-                            std::to_string(incident.at("undecided").size()),
-                            std::to_string(count_limits_in_force(incident)),
-                            std::to_string(incident.at("unreached").size())});
+                            describe_count(incident.at("ingress").size()),
+                            describe_count(incident.at("undecided").size()),
+                            describe_count(count_limits_in_force(incident)),
+                            describe_count(incident.at("unreached").size())});
   }
   if (section.rows.empty()) section.paragraph = "No incidents.";
-  return {section, describe_history(response)};
+  return {section, describe_history(response), describe_cursor(response, "incidents")};
 }
 
 Document describe_lease_list(const Json& response) {
@@ -214,6 +223,22 @@ Document describe_status(const Json& response) {
           describe_prefix_settings(response.at("prefix_settings"))};
 }
 
+Document describe_session(const Json& response) {
+  const Json& prefixes = response.at("prefixes");
+  return {{.properties = {
+               {"Name", response.at("name")},
+               {"Role", response.at("role")},
+               {"Member", describe_asn(response.at("asn"))},
+               {"Prefixes", prefixes.is_null() ? "all"
+                                : fmt::to_string(fmt::join(prefixes.get<std::vector<std::string>>(), ", "))}}}};
+}
+
+Document describe_sign_out(const Json& response) {
+  const Json& name = response.at("signed_out");
+  return {{.paragraph = name.is_null() ? "This token is no session, so it stays valid."
+                                       : "The sessions of " + name.get<std::string>() + " have ended."}};
+}
+
 Document describe_audit_log(const Json& response) {
   Section section{.column_names = {"Time", "Actor", "Action", "Incident", "Detail"}};
   for (const Json& record : response.at("records")) {
@@ -228,12 +253,7 @@ Document describe_audit_log(const Json& response) {
     if (leases.empty() && changes.empty()) add_row(record, describe_incident_record(record));
   }
   if (section.rows.empty()) section.paragraph = "No records.";
-  Document document = {section, describe_history(response)};
-  if (const Json& cursor = response.at("next"); !cursor.is_null()) {
-    document.push_back(
-        {.paragraph = "For older records, add --before " + cursor.get<std::string>()});
-  }
-  return document;
+  return {section, describe_history(response), describe_cursor(response, "records")};
 }
 
 Section describe_history(const Json& response) {

@@ -193,6 +193,29 @@ bool is_remote_plaintext(std::string_view url) {
   return address && !address->uses_tls && !is_loopback(address->endpoint.host);
 }
 
+Result<UrlParts> split_url(std::string_view url) {
+  const size_t scheme_end = url.find("://");
+  const std::string scheme = normalize_text(url.substr(0, scheme_end));
+  const auto is_allowed = [](char byte) { return byte > ' ' && byte < 0x7F && byte != '#'; };
+  if (scheme_end == std::string_view::npos || (scheme != "http" && scheme != "https") ||
+      !std::ranges::all_of(url, is_allowed)) {
+    return make_input_error("expected http://HOST[:PORT]/PATH or https://..., percent-encoded");
+  }
+  const size_t server_end = std::min(url.find_first_of("/?", scheme_end + 3), url.size());
+  UrlParts parts{std::string(url.substr(0, server_end)), std::string(url.substr(server_end))};
+  if (!parts.target.starts_with('/')) parts.target.insert(0, "/");
+  if (parts.server_url.find('@') != std::string::npos)
+    return make_input_error("the URL has a user name; put the credential in a file");
+  BIFROST_TRY(parse_url(parts.server_url));
+  return parts;
+}
+
+Result<std::string> parse_secure_url(std::string_view url) {
+  BIFROST_ASSIGN(const UrlParts parts, split_url(url));
+  if (!is_remote_plaintext(parts.server_url)) return std::string(url);
+  return make_input_error("{} is neither an https URL nor on loopback", parts.server_url);
+}
+
 Result<std::unique_ptr<HttpClient>> HttpClient::create(HttpClientOptions options) {
   BIFROST_ASSIGN(ServerAddress address, parse_url(options.url));
   std::unique_ptr<asio::ssl::context> tls_context;

@@ -24,6 +24,17 @@ struct HttpClientOptions {
 // True if `url` is valid, uses no TLS and names a host other than loopback.
 bool is_remote_plaintext(std::string_view url);
 
+struct UrlParts {
+  std::string server_url;  // The scheme, host and port.
+  std::string target;      // The path and query.
+};
+
+// Accepts an http or https URL without a user name or a fragment. An error does not quote `url`,
+// whose path may be a secret.
+Result<UrlParts> split_url(std::string_view url);
+// Returns `url` if it is valid, and uses TLS or loopback.
+Result<std::string> parse_secure_url(std::string_view url);
+
 class HttpClient {
  public:
   static Result<std::unique_ptr<HttpClient>> create(HttpClientOptions options);

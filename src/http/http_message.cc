@@ -52,7 +52,9 @@ Duration get_retry_after(const HttpHeaders& headers, WallTime now, Duration max_
 std::string encode_query_component(std::string_view text) {
   std::string encoded;
   for (const unsigned char byte : text) {
-    encoded += std::isalnum(byte) != 0 ? std::string(1, byte) : fmt::format("%{:02X}", byte);
+    const bool is_unreserved =
+        std::isalnum(byte) != 0 || byte == '-' || byte == '.' || byte == '_' || byte == '~';
+    encoded += is_unreserved ? std::string(1, byte) : fmt::format("%{:02X}", byte);
   }
   return encoded;
 }

@@ -51,7 +51,7 @@ std::string_view get_header(const HttpHeaders& headers, std::string_view name);
 // `max_delay`. Returns 0 without a valid header.
 Duration get_retry_after(const HttpHeaders& headers, WallTime now, Duration max_delay);
 
-// Percent-encodes every byte but ASCII letters and digits.
+// Percent-encodes every byte but the unreserved characters of RFC 3986.
 std::string encode_query_component(std::string_view text);
 // Decodes the query string of `target`. A repeated parameter is an error.
 Result<QueryParameters> parse_query(std::string_view target);

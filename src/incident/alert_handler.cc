@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "catalog/scoped_incidents.h"
 #include "common/metrics.h"
 #include "common/protocol_limits.h"
 #include "incident/view_builder.h"
@@ -84,6 +85,7 @@ Result<> AlertHandler::admit_alert(const Alert& alert) {
   BIFROST_TRY(validate_filter(alert.filter));
   BIFROST_TRY(validate_rate("tolerated_pps", alert.tolerated_rate));
   BIFROST_TRY(validate_rate("observed_pps", alert.observed_rate));
+  if (alert.scope) BIFROST_TRY(check_scoped_alert(catalog_, alert, loop_.wall_now()));
   if (!roster->may_protect(context_.local_node.asn, alert.filter.destination)) {
     return make_error(ErrorCode::kForbidden, "the roster does not let {} protect {}",
                       context_.local_node.asn, alert.filter.destination);
@@ -273,7 +275,7 @@ std::optional<Result<IncidentChange>> AlertHandler::build_reply(PendingAlert& pe
     return std::nullopt;
   context_.supervisor.resume_incident(incident.id);
   return IncidentChange{std::move(view), pending.is_new, durability->copy_count,
-                        durability->outcome};
+                        durability->outcome, pending.id};
 }
 
 // A later close of the identifier that the alert first joined must not end it.

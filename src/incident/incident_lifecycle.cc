@@ -154,13 +154,14 @@ wire::IncidentEvent IncidentLifecycle::build_close(const IncidentRecord& primary
 }
 
 void IncidentLifecycle::close_incident(const IncidentRecord& primary, const std::string& actor,
-                                       Version version, Duration silence) {
+                                       Version version, std::optional<Duration> silence) {
   const bool is_by_operator = actor != kSystemActor;
   wire::IncidentEvent event = build_close(primary);
-  event.mutable_closed()->set_silence_s(silence / 1s);
+  event.mutable_closed()->set_silence_s(silence.value_or(0s) / 1s);
   uint64_t ended_time_us = find_latest_alert_time_us(catalog_, primary);
   if (is_by_operator) {
     for (const IncidentRecord* target : catalog_.get_targets(primary)) {
+      if (!silence) break;
       context_.holds.add_held_floods(*target, supervisor_.find_replica(target->id),
                                      *event.mutable_closed());
     }

@@ -30,9 +30,10 @@ class IncidentLifecycle {
   bool open_incident(const std::string& id, const Alert& alert, Version version);
   // False until the first attempt to log the opening of `id` has ended.
   bool is_opening_logged(const std::string& id) const { return !unlogged_ids_.contains(id); }
-  // Closes `primary`, its merged records and their targets, and withdraws the limits.
+  // Closes `primary`, its merged records and their targets, and withdraws the limits. Without
+  // `silence`, not even a lasting flood silences the detector.
   void close_incident(const IncidentRecord& primary, const std::string& actor, Version version,
-                      Duration silence = 0s);
+                      std::optional<Duration> silence = 0s);
   // Logs the close of `primary` if only its register has arrived.
   void log_missing_close(const IncidentRecord& primary);
   // Offers sFlow samples to every open incident that they fit, and to those that open soon after.

@@ -286,6 +286,7 @@ void IncidentReplica::store_report(std::string driver_name, wire::DriverReport r
   }
   if (!report_.has_completed_round()) return;
   limit_history_.record_limits(report_.findings(), report_time_);
+  timeline_.record_report(report_, loop_);
   // An impaired driver that measures nothing does not know the rate.
   const bool is_rate_unknown = report_.is_impaired() && report_.findings().offered_pps() == 0;
   if (report_time_ < next_rate_point_time_ || is_rate_unknown) return;
@@ -350,6 +351,7 @@ void IncidentReplica::fill_view(IncidentView& view, bool includes_history) const
   if (peak_pps > view.peak_rate.value_or(PacketRate{}).pps) view.peak_rate = PacketRate{peak_pps};
   if (!includes_history) return;
   view.rate_history = rate_history_;
+  timeline_.write_timeline(view.timelines);
   limit_history_.write_history(view.findings);
 }
 

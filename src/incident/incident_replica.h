@@ -68,6 +68,7 @@ class IncidentReplica {
   // Of the latest alert, flood or limit, and no earlier than this object's creation.
   TimePoint get_activity_time() const { return std::max(activity_time_, alert_time_); }
   LimitHistory& get_limit_history() { return limit_history_; }
+  TimelineRecorder& get_timeline() { return timeline_; }
   void fill_view(IncidentView& view, bool includes_history) const;
   // Restores the state of those `findings.limits` whose member has not confirmed the close yet.
   void show_unconfirmed_limits(wire::IncidentFindings& findings) const;
@@ -122,6 +123,7 @@ class IncidentReplica {
   google::protobuf::RepeatedField<int> vectors_;  // Of the latest report that named any.
   double peak_pps_ = 0;
   LimitHistory limit_history_;
+  TimelineRecorder timeline_;
   std::vector<RatePoint> rate_history_;
   TimePoint next_rate_point_time_;
 };

@@ -84,12 +84,13 @@ Result<const IncidentRecord*> IncidentService::find_open_incident(
 
 void IncidentService::close_incident(const std::string& id, const std::string& actor,
                                      ChangeCallback on_done, std::optional<Version> version,
-                                     Duration silence) {
+                                     std::optional<Duration> silence) {
   reply_to_change(apply_close(id, actor, version, silence), id, std::move(on_done));
 }
 
 Result<> IncidentService::apply_close(const std::string& id, const std::string& actor,
-                                      std::optional<Version> version, Duration silence) {
+                                      std::optional<Version> version,
+                                      std::optional<Duration> silence) {
   BIFROST_ASSIGN(const IncidentRecord* incident, find_changeable_incident(id));
   if (incident->closure) {
     repeat_close(*incident, actor, version ? *version : store_.create_version(), silence);
@@ -104,12 +105,12 @@ Result<> IncidentService::apply_close(const std::string& id, const std::string& 
 
 // A replica that lacked the first close may have answered alerts with the closed identifier.
 void IncidentService::repeat_close(const IncidentRecord& closed, const std::string& actor,
-                                   Version version, Duration silence) {
+                                   Version version, std::optional<Duration> silence) {
   lifecycle_.log_missing_close(closed);
   IncidentStore::Change change{.version = version};
   if (silence > 0s) {
     change.writes.push_back(
-        encode_timed_silence(closed, to_unix_ms(loop_.wall_now()), silence / 1s));
+        encode_timed_silence(closed, to_unix_ms(loop_.wall_now()), *silence / 1s));
   }
   if (version > closed.closure->version || closed.closure->value.actor == kSystemActor) {
     lifecycle_.reconcile_records();
@@ -234,6 +235,15 @@ Result<size_t> IncidentService::add_samples(const std::string& id, const SampleS
 Result<IncidentView> IncidentService::get_incident(const std::string& id) const {
   BIFROST_ASSIGN(const IncidentRecord* incident, store_.find_incident(id));
   return build_incident_view(store_, supervisor_, *incident, true);
+}
+
+IncidentView IncidentService::build_view(const IncidentRecord& record,
+                                         bool includes_history) const {
+  return build_incident_view(store_, supervisor_, record, includes_history);
+}
+
+bool IncidentService::is_closing(const IncidentRecord& record) const {
+  return bifrost::is_closing(store_, record);
 }
 
 std::vector<IncidentView> IncidentService::list_incidents() const {

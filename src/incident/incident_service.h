@@ -8,6 +8,7 @@
 #include "incident/alert_handler.h"
 #include "incident/leasing/count_receiver.h"
 #include "incident/leasing/renewal_batcher.h"
+#include "incident/note_writer.h"
 #include "trace/requester.h"
 
 namespace bifrost {
@@ -37,9 +38,9 @@ class IncidentService {
   // Each of these fails with kNotFound for an unknown `id`, and with kConflict if a change that it
   // would replace is later than `version`. Without `version`, it follows every known change.
   // Idempotent. Closes the merged incidents too, and withdraws the limits at every member. The
-  // detector is ignored for at least `silence`.
+  // detector is ignored for at least `silence`, and during a lasting flood unless that is absent.
   void close_incident(const std::string& id, const std::string& actor, ChangeCallback on_done,
-                      std::optional<Version> version = {}, Duration silence = 0s);
+                      std::optional<Version> version = {}, std::optional<Duration> silence = 0s);
   void set_tolerated_rate(const std::string& id, PacketRate rate, const std::string& actor,
                           ChangeCallback on_done, std::optional<Version> version = {});
   // Removes the rates of earlier updates and alerts, but not those of a webhook.
@@ -62,6 +63,17 @@ class IncidentService {
   // Open incidents, then the most recently closed ones; each group newest first.
   std::vector<IncidentView> list_incidents() const;
 
+  const IncidentCatalog& get_catalog() const { return catalog_; }
+  // For a merged `record`, the result has only its own findings.
+  IncidentView build_view(const IncidentRecord& record, bool includes_history) const;
+  // See view_builder.h.
+  bool is_closing(const IncidentRecord& record) const;
+  // kNotFound, or kUnavailable if the history is not current.
+  tl::unexpected<Error> make_unknown_incident_error(const std::string& id) const {
+    return store_.make_unknown_incident_error(id);
+  }
+  NoteWriter& get_notes() { return notes_; }
+
   // `verdict_policy` applies where no entry has one.
   void set_prefix_settings(std::vector<PrefixSettings> entries,
                            wire::VerdictPolicy verdict_policy = wire::VERDICT_POLICY_STRICT);
@@ -75,9 +87,9 @@ class IncidentService {
   Result<const IncidentRecord*> find_open_incident(const std::string& id,
                                                    std::optional<Version> version = {}) const;
   Result<> apply_close(const std::string& id, const std::string& actor,
-                       std::optional<Version> version, Duration silence);
+                       std::optional<Version> version, std::optional<Duration> silence);
   void repeat_close(const IncidentRecord& closed, const std::string& actor, Version version,
-                    Duration silence);
+                    std::optional<Duration> silence);
   Result<> apply_rate(const std::string& id, std::optional<PacketRate> rate,
                       const std::string& actor, std::optional<Version> version);
   Result<> validate_override(const IncidentRecord& incident, const LinkOverride& choice) const;
@@ -100,6 +112,7 @@ class IncidentService {
   IncidentContext context_;
   IncidentLifecycle lifecycle_;
   AlertHandler alerts_{context_, lifecycle_};
+  NoteWriter notes_{context_};
   std::set<std::string> remote_alert_keys_;  // Of the alerts of other replicas since the update.
   std::optional<TimePoint> update_time_;
   TimePoint earliest_update_time_ = TimePoint::min();

@@ -52,6 +52,10 @@ void IncidentStore::expect_event(const wire::Register& change) {
 
 Result<const IncidentRecord*> IncidentStore::find_incident(const std::string& id) const {
   if (const IncidentRecord* incident = catalog_.find_primary(id)) return incident;
+  return make_unknown_incident_error(id);
+}
+
+tl::unexpected<Error> IncidentStore::make_unknown_incident_error(const std::string& id) const {
   if (log_.get_state() != HistoryState::kCurrent) {
     return make_error(ErrorCode::kUnavailable,
                       "this replica knows no incident {}, but another replica may have it",

@@ -39,6 +39,7 @@ class IncidentStore {
   Version create_version() { return registers_.create_version(); }
   // The primary of `id`. Fails with kNotFound, or with kUnavailable if the history is not current.
   Result<const IncidentRecord*> find_incident(const std::string& id) const;
+  tl::unexpected<Error> make_unknown_incident_error(const std::string& id) const;
 
   struct Change {
     wire::Event event;

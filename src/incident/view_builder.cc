@@ -5,12 +5,23 @@
 
 namespace bifrost {
 
+bool is_closing(const IncidentStore& store, const IncidentRecord& record) {
+  const auto is_stored = [&](const EventPosition& position) {
+    return store.get_log().is_stored(position.writer_id, position.sequence);
+  };
+  return record.closure && std::ranges::none_of(record.closing_positions, is_stored) &&
+         store.get_catalog().find_final_state(record) != nullptr;
+}
+
 IncidentView build_incident_view(const IncidentStore& store, const IncidentSupervisor& supervisor,
                                  const IncidentRecord& primary, bool includes_history) {
   const IncidentCatalog& catalog = store.get_catalog();
   IncidentView view = build_stored_view(catalog, primary);
   supervisor.fill_view(primary, view, includes_history);
-  if (!includes_history) view.rate_history = {};
+  if (!includes_history) {
+    view.rate_history = {};
+    view.timelines.clear();
+  }
   for (const IncidentRecord* aggregate : catalog.find_member_aggregates(primary)) {
     if (catalog.find_primary(aggregate->id) == &primary) continue;
     IncidentView aggregate_view;
@@ -18,11 +29,7 @@ IncidentView build_incident_view(const IncidentStore& store, const IncidentSuper
       replica->fill_view(aggregate_view, false);
     add_missing_limits(aggregate_view.findings, view.findings);
   }
-  const auto is_stored = [&](const EventPosition& position) {
-    return store.get_log().is_stored(position.writer_id, position.sequence);
-  };
-  if (primary.closure && catalog.find_final_state(primary) != nullptr &&
-      std::ranges::none_of(primary.closing_positions, is_stored)) {
+  if (is_closing(store, primary)) {
     view.is_closing = true;
     view.closed_at.reset();
   }

@@ -89,6 +89,7 @@ void CheckpointBuilder::remove_findings(Incident& incident) {
     close.clear_findings();
     close.clear_rate_history();
     close.clear_unreached();
+    close.clear_timelines();
     event = wire::Event(event);  // A cleared field keeps its memory.
   }
 }

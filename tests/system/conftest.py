@@ -8,6 +8,7 @@ import pytest
 
 pytest.register_assert_rewrite("support")
 
+from support.browser import Console  # noqa: E402
 from support.lab import Lab  # noqa: E402
 from support.namespaces import Namespace  # noqa: E402
 
@@ -52,6 +53,16 @@ def run_lab(create_lab):
         return lab
 
     return run
+
+
+@pytest.fixture
+def console(tmp_path):
+    console = Console(tmp_path)
+    try:
+        yield console
+        assert console.list_script_errors() == []
+    finally:
+        console.driver.quit()
 
 
 @pytest.fixture

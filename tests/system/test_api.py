@@ -7,58 +7,15 @@ import signal
 import subprocess
 from pathlib import Path
 
-import jsonschema
 import pytest
-import yaml
 
-from support.lab import REPOSITORY, run_program, wait_until
+from support.lab import run_program, wait_until
+from support.openapi import OPENAPI, OPENAPI_TEXT, OPERATIONS, CheckedClient, assert_error
 from support.operator import make_approval_scenario, wait_for_limits
 from support.packets import build_pcap, build_syn_frame
 from support.scenarios import VICTIM, VICTIM_ASN, make_chain
 
-OPENAPI_TEXT = (REPOSITORY / "docs/openapi.yaml").read_text()
 ALERT = {"destination": VICTIM, "vector": "tcp_syn"}
-
-
-def forbid_undocumented_fields(node):
-    return {"additionalProperties": False, **node} if "properties" in node else node
-
-
-OPENAPI = json.loads(
-    json.dumps(yaml.safe_load(OPENAPI_TEXT)), object_hook=forbid_undocumented_fields
-)
-OPERATIONS = {
-    (method.upper(), path): operation
-    for path, item in OPENAPI["paths"].items()
-    for method, operation in item.items()
-    if method != "parameters"
-}
-
-
-class CheckedClient:
-    """Validates each response against the OpenAPI file and records the operations called."""
-
-    def __init__(self):
-        self.called_operations = set()
-        self.resolver = jsonschema.RefResolver.from_schema(OPENAPI)
-
-    def call(self, manager, method, path, body=None, query="", status=200, **parameters):
-        response = manager.request(method, path.format(**parameters) + query, body)
-        assert response.status == status, response.text
-        self.called_operations.add((method, path))
-        expected = OPERATIONS[method, path]["responses"][str(status) if status < 300 else "default"]
-        if "$ref" in expected:
-            _, expected = self.resolver.resolve(expected["$ref"])
-        content_type = response.headers.get_content_type()
-        value = response.body if content_type == "application/json" else response.text
-        schema = expected["content"][content_type]["schema"]
-        jsonschema.validate(value, schema, jsonschema.Draft202012Validator, resolver=self.resolver)
-        return value
-
-
-def assert_error(response, status, code, cause=""):
-    assert (response.status, response.body["error"]["code"]) == (status, code), response.text
-    assert cause in response.body["error"]["message"]
 
 
 def run_curl(manager, path, *arguments):
@@ -94,6 +51,13 @@ def test_every_operation_agrees_with_openapi_file(start_lab):
     assert call_incident("PATCH", body={"tolerated_pps": 500})["tolerated_pps"] == 500
     for report_format in ("markdown", "json", "dot"):
         assert "c-edge" in str(call_incident("GET", "/report", query=f"?format={report_format}"))
+    note = call_incident("POST", "/notes", body={"text": "first"})
+    assert call_incident("GET", "/notes")["notes"] == [note]
+    assert "first" in str(call_incident("GET", "/timeline"))
+    for export_format in ("markdown", "json", "csv"):
+        assert "pps" in str(call_incident("GET", "/export", query=f"?format={export_format}"))
+    client.call(victim, "POST", "/v1/sign-in", {}, status=404)
+    client.call(victim, "DELETE", "/v1/sessions", query="?name=oidc:alice")
     capture = build_pcap([build_syn_frame(1), build_syn_frame(2, "198.18.4.1")])
     counts = call_incident("POST", "/samples", body=capture)
     assert counts == {"accepted_count": 1, "skipped_count": 1}
@@ -145,11 +109,12 @@ def test_every_operation_requires_its_documented_role(manager):
         ]
         security = operation.get("security", OPENAPI["security"])
         if not security:
-            assert statuses == [200, 200, 200], path
+            assert statuses == [404 if method == "POST" else 200] * 3, path
         elif security == [{"token": ["operator"]}]:
             assert statuses == [401, 401, 403], path
         else:
-            assert (method, statuses) == ("GET", [401, 401, 404 if "{id}" in path else 200]), path
+            assert method == "GET" or path == "/v1/session", path
+            assert statuses == [401, 401, 404 if "{id}" in path else 200], path
 
 
 @pytest.mark.sanitizer

@@ -7,7 +7,6 @@ import pytest
 from selenium.webdriver.common.keys import Keys
 
 from support.bgp_routers import Bird
-from support.browser import Console
 from support.enforcement import (
     INGRESS_ASN,
     add_edge_interface,
@@ -26,16 +25,6 @@ from support.operator import (
     wait_for_limits,
 )
 from support.scenarios import VICTIM, VICTIM_ASN, make_alert, make_chain, make_clients, make_flood
-
-
-@pytest.fixture
-def console():
-    console = Console()
-    try:
-        yield console
-        assert console.list_script_errors() == []
-    finally:
-        console.driver.quit()
 
 
 def make_fan_in_scenario(links):
@@ -69,7 +58,7 @@ def test_new_prefix_incident_keeps_tolerated_rate_of_its_host(start_lab, console
     lab.wait_for_event("rule", action="install")
     console.sign_in(victim)
     console.click_label("Start incident")
-    console.type_text("[name=destination]", "198.18.0.0/24")
+    console.type_text("dialog [name=destination]", "198.18.0.0/24")
     console.type_text("[name=rate]", "400")
     console.submit_dialog()
     path = "/v1/incidents/" + victim.get("/v1/incidents")["incidents"][0]["id"]
@@ -88,10 +77,10 @@ def test_operator_starts_approves_revokes_and_closes(start_lab, console):
     console.sign_in(victim)
     lab.sleep_until(3)
     console.click_label("Start incident")
-    console.type_text("[name=destination]", "<img src=x>")
+    console.type_text("dialog [name=destination]", "<img src=x>")
     console.confirm_dialog()
     console.wait_for_text("dialog [role=alert]", "<img src=x>")
-    console.type_text("[name=destination]", "198.18.0.1")
+    console.type_text("dialog [name=destination]", "198.18.0.1")
     console.submit_dialog()
 
     console.wait_for_text("[aria-label='Enters at']", "2 links")
@@ -113,7 +102,7 @@ def test_operator_starts_approves_revokes_and_closes(start_lab, console):
 
     console.click_label("Incidents")
     console.click_label("Start incident")
-    console.type_text("[name=destination]", "198.18.0.1")
+    console.type_text("dialog [name=destination]", "198.18.0.1")
     console.type_text("[name=rate]", "5k")
     console.confirm_dialog()
     console.wait_for_text("dialog [role=alert]", "tolerated rate of 750 pps is unchanged")
@@ -150,7 +139,7 @@ def test_operator_starts_approves_revokes_and_closes(start_lab, console):
     victim.wait_until_ready()
     console.driver.refresh()
     console.wait_for_text("[aria-label=Limits]", "withdrawn")
-    assert console.read_texts(".tile h2") == ["Enters at", "Peak", "Dropped"]
+    assert console.read_texts(".tile h2") == ["Enters at", "Peak", "Dropped", "Volume"]
     limits = victim.get("/v1/incidents")["incidents"][0]["limits"]
     drop_count = sum(limit.get("dropped_packet_count", 0) for limit in limits)
     assert drop_count > 0

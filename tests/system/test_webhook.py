@@ -73,6 +73,13 @@ def test_notifications_arrive_once_despite_failures(start_lab, receiver, tmp_pat
     assert "answered 503" in ingress.read_log() and "Secret" not in ingress.read_log()
     ingress.kill(signal.SIGTERM)
 
+    # The process that accepted the close fails before it has reported it.
+    victim.request("DELETE", f"/v1/incidents/{incident_id}")
+    victim.restart()
+    closed = wait_for_notification("incident_closed")
+    assert closed["id"] == f"incident_closed/{incident_id}" and "closed by lab" in closed["text"]
+    assert closed["incident"]["volumes"]["offered_packets"] > 0
+
 
 def test_lease_that_awaits_approval_again_has_a_new_id(start_lab, receiver):
     flows = [make_flood("b"), make_flood("b", id="dns", vector="dns_response")]

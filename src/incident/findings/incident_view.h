@@ -9,6 +9,7 @@
 #include "catalog/incident_catalog.h"
 #include "common/packet_rate.h"
 #include "evidence/sample_set.h"
+#include "incident/findings/target_timeline.h"
 #include "packet/traffic_filter.h"
 #include "proto/incident.pb.h"
 #include "trace/unreached.h"
@@ -56,6 +57,7 @@ struct IncidentView {
   wire::IncidentFindings findings;
   std::vector<UnreachedMember> unreached;
   std::vector<RatePoint> rate_history;  // Oldest first. Empty in a list of incidents.
+  TargetTimelines timelines;  // Likewise.
 
   bool is_open() const { return !closed_at; }
 };
@@ -66,6 +68,7 @@ struct IncidentChange {
   bool is_new = false;   // An alert opened the incident instead of merging into an open one.
   int copy_count = 0;    // Replicas that hold the change and all earlier ones.
   WriteOutcome outcome;  // Whether a majority of the managers and enforcers hold it.
+  std::string record_id;  // Of the record that an alert opened or joined.
 };
 
 // Fills the stored fields only.

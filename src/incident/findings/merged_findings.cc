@@ -270,6 +270,7 @@ void add_earlier_findings(const IncidentView& earlier, IncidentView& view) {
   history.merge_history(findings);
   history.write_history(findings);
   view.peak_rate = std::max(view.peak_rate, earlier.peak_rate);
+  merge_timelines(earlier.timelines, view.timelines);
   fill_rate_history_gaps(earlier.rate_history, view.rate_history);
 }
 
@@ -318,6 +319,7 @@ void merge_target_views(std::span<TargetView> parts, bool is_primary_current, In
     add_unreached_members(part_view.unreached, view.unreached);
     if (view.driver_name.empty()) view.driver_name = part_view.driver_name;
     view.peak_rate = std::max(view.peak_rate, part_view.peak_rate);
+    merge_timelines(part_view.timelines, view.timelines);
     extend_rate_history(part_view.rate_history, view.rate_history);
   }
   list_entries(std::move(entries), std::max(primary_total_pps, part_total_pps), findings);

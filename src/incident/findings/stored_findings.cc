@@ -11,6 +11,7 @@ namespace bifrost {
 namespace {
 
 constexpr size_t kMaxStoredFindingsBytes = 256 << 10;
+constexpr size_t kMaxStoredTimelineBytes = 256 << 10;
 constexpr size_t kMaxStoredGapCount = 1024;
 
 std::string serialize_findings(wire::IncidentFindings findings) {
@@ -34,10 +35,27 @@ std::string serialize_findings(wire::IncidentFindings findings) {
   return findings.SerializeAsString();
 }
 
+// A close has the timelines of all targets. Their own snapshots have most of what it omits.
+void store_timelines(const TargetTimelines& timelines, FindingsSnapshot& snapshot) {
+  size_t byte_count = 0;
+  for (const wire::TargetTimeline& timeline : timelines | std::views::values) {
+    wire::TargetTimeline& stored = *snapshot.add_timelines() = timeline;
+    byte_count += stored.ByteSizeLong();
+    if (byte_count <= kMaxStoredTimelineBytes) continue;
+    stored.clear_transitions();
+    stored.set_is_truncated(true);
+  }
+}
+
 void load_snapshot(const FindingsSnapshot& snapshot, IncidentView& view) {
   view.findings.ParseFromString(snapshot.findings());
   view.unreached = decode_unreached(snapshot.unreached());
   if (snapshot.has_peak_pps()) view.peak_rate = PacketRate{snapshot.peak_pps()};
+  view.timelines.clear();
+  for (const wire::TargetTimeline& timeline : snapshot.timelines()) {
+    if (const Result<Prefix> destination = from_wire(timeline.destination()))
+      view.timelines[*destination] = timeline;
+  }
   view.rate_history.clear();
   for (const auto& point : snapshot.rate_history()) {
     view.rate_history.push_back({from_unix_ms(point.unix_ms()), PacketRate{point.offered_pps()},
@@ -57,6 +75,7 @@ IncidentView decode_snapshot(const FindingsSnapshot& snapshot) {
 
 void store_snapshot(const IncidentView& view, FindingsSnapshot& snapshot) {
   snapshot.set_findings(serialize_findings(view.findings));
+  store_timelines(view.timelines, snapshot);
   if (view.peak_rate) snapshot.set_peak_pps(view.peak_rate->pps);
   for (UnreachedMember member : view.unreached) {
     const size_t max_gap_count = std::max<size_t>(1, kMaxStoredGapCount / view.unreached.size());

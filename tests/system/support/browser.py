@@ -1,5 +1,6 @@
 """Drives the web console in headless Chromium."""
 
+import base64
 import os
 import shutil
 import socket
@@ -36,8 +37,11 @@ def start_driver(options):
 
 
 class Console:
-    def __init__(self):
+    def __init__(self, output_directory):
+        self.output_directory = output_directory
         options = webdriver.ChromeOptions()
+        preferences = {"download.default_directory": str(output_directory / "downloads")}
+        options.add_experimental_option("prefs", preferences)
         options.binary_location = shutil.which("chromium")
         options.ignore_local_proxy_environment_variables()
         for flag in CHROMIUM_FLAGS + (["--no-sandbox"] if os.geteuid() == 0 else []):
@@ -70,6 +74,23 @@ class Console:
 
     def click_element(self, selector):
         self.driver.find_element(By.CSS_SELECTOR, selector).click()
+
+    def download_file(self, label):
+        """Clicks the button and returns the content of the file that it saves."""
+        self.click_label(label)
+        directory = self.output_directory / "downloads"
+        (path,) = wait_until(
+            lambda: [path for path in directory.glob("[!.]*") if path.suffix != ".crdownload"]
+        )
+        content = wait_until(path.read_text)
+        path.unlink()
+        return content
+
+    def save_screenshot(self, name):
+        """Saves the whole page in the output directory, for a person to look at."""
+        options = {"captureBeyondViewport": True}
+        image = self.driver.execute_cdp_cmd("Page.captureScreenshot", options)["data"]
+        (self.output_directory / f"{name}.png").write_bytes(base64.b64decode(image))
 
     def emulate_phone(self):
         metrics = {"width": 390, "height": 844, "deviceScaleFactor": 1, "mobile": True}

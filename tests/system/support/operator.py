@@ -1,6 +1,8 @@
 """Steps that the tests of the API, CLI, console and alert sources share."""
 
 import json
+import os
+import signal
 from pathlib import Path
 
 from support.lab import run_program, wait_until
@@ -68,3 +70,18 @@ def append_settings(manager, settings):
         config.write("\n" + settings)
     manager.restart()
     manager.wait_until_ready()
+
+
+def add_scoped_token(managers, name, prefixes, max_targets=16):
+    """Adds an operator token to each of `managers`, reloads them, and returns the token."""
+    token = f"{name}-0123456789abcdef"
+    entry = f'name = "{name}", role = "operator", file = "{name}.token", '
+    entry += f"prefixes = {json.dumps(prefixes)}, max_targets = {max_targets}"
+    for manager in managers:
+        config_file = Path(manager.config_file)
+        config_file.with_name(f"{name}.token").write_text(token)
+        text = config_file.read_text()
+        config_file.write_text(text.replace("tokens = [", f"tokens = [{{{entry}}}, "))
+        os.kill(manager.pid, signal.SIGHUP)
+        wait_until(lambda: manager.request("GET", "/v1/session", token=token).status == 200)
+    return token

@@ -30,6 +30,23 @@ TEST(ApiConfigTest, RequiresTlsBeyondLoopback) {
   EXPECT_FALSE(check_settings("certificate_file = 'c'"));
 }
 
+TEST(ApiConfigTest, RefusesScopesAndProvidersThatWouldGrantTooMuch) {
+  const std::string token = "[[api.tokens]]\nname = 'c'\nrole = 'operator'\nfile = 'c'\n";
+  EXPECT_TRUE(check_settings(token + "prefixes = '198.18.0.1'\nmax_targets = 2"));
+  EXPECT_THAT(check_settings(token + "prefixes = []").error().message, HasSubstr("is empty"));
+  EXPECT_FALSE(check_settings(token + "prefix = ['198.18.0.0/24']"));
+  EXPECT_FALSE(check_settings(token + "max_targets = 2"));
+
+  const std::string grant = "\n[[api.oidc.grants]]\nvalue = 'noc'\nrole = 'operator'\n";
+  const std::string oidc = "[api.oidc]\nclient_id = 'b'\nissuer = ";
+  EXPECT_TRUE(check_settings(oidc + "'https://sso.example/realms/a'" + grant));
+  EXPECT_TRUE(check_settings(oidc + "'http://127.0.0.1:1'" + grant + "prefixes_claim = 'p'"));
+  EXPECT_FALSE(check_settings(oidc + "'http://sso.example'" + grant));
+  EXPECT_FALSE(check_settings(oidc + "'https://sso.example'"));
+  EXPECT_FALSE(check_settings(oidc + "'https://sso.example'\nscope = 'email'" + grant));
+  EXPECT_FALSE(check_settings(oidc + "'https://sso.example'" + grant + "prefixes_claim = ''"));
+}
+
 class TokenSetTest : public testing::Test {
  protected:
   TokenConfig write_token(const std::string& name, std::string_view content) {

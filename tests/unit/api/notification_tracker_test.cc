@@ -24,14 +24,28 @@ class NotificationTrackerTest : public testing::Test {
   TimePoint now_;
 };
 
-TEST_F(NotificationTrackerTest, ReportsEachIncidentOnceUnlessClosedBeforeStart) {
+TEST_F(NotificationTrackerTest, ReportsEachCloseOnceAndEachOpeningUnlessClosedBeforeStart) {
   incidents_ = {{.id = "open"},
                 {.id = "brief", .closed_at = start_time_ + 1s},
                 {.id = "old", .closed_at = start_time_ - 1s}};
   EXPECT_THAT(poll_ids(), testing::IsEmpty());
   EXPECT_THAT(poll_ids(), testing::ElementsAre("incident_opened/open", "incident_opened/brief"));
   incidents_[0].closed_at = start_time_ + 2s;
+  EXPECT_THAT(poll_ids(), testing::ElementsAre("incident_closed/brief", "incident_closed/old"));
   EXPECT_THAT(poll_ids(), testing::IsEmpty());
+  EXPECT_THAT(poll_ids(), testing::ElementsAre("incident_closed/open"));
+  EXPECT_THAT(poll_ids(), testing::IsEmpty());
+}
+
+TEST_F(NotificationTrackerTest, NeedsOnlyRecentClosesAndOnlyUntilTheyAreReported) {
+  IncidentRecord recent{.id = "recent", .closure = {{{}, {start_time_ - 9min}}}};
+  IncidentRecord old{.id = "old", .closure = {{{}, {start_time_ - 11min}}}};
+  incidents_ = {{.id = "recent", .closed_at = start_time_ - 9min}};
+  do {
+    ASSERT_THAT(tracker_.select_unreported_closes({&recent, &old}), testing::ElementsAre(&recent));
+  } while (poll_ids().empty());
+  for (int index = 0; index < 2; ++index)
+    EXPECT_THAT(tracker_.select_unreported_closes({&recent, &old}), testing::IsEmpty());
 }
 
 TEST_F(NotificationTrackerTest, OmitsDuplicateThatIsMergedAtOnce) {

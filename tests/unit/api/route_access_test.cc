@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "api/route.h"
+#include "api/scope_limiter.h"
 
 namespace bifrost {
 namespace {
@@ -17,11 +18,49 @@ std::vector<std::string> list_permitted_routes(TokenRole role) {
 
 // Before adding a route here, add its response to tests/system/test_scoped_tokens.py.
 TEST(RouteAccessTest, ScopedTokenMayCallOnlyTheReviewedRoutes) {
-  std::vector<std::string> expected = {"GET /v1/session", "GET /v1/version"};
+  std::vector<std::string> expected = {"GET /v1/incidents",
+                                       "GET /v1/incidents/{id}",
+                                       "GET /v1/incidents/{id}/export",
+                                       "GET /v1/incidents/{id}/notes",
+                                       "GET /v1/incidents/{id}/report",
+                                       "GET /v1/incidents/{id}/timeline",
+                                       "GET /v1/session",
+                                       "DELETE /v1/session",
+                                       "GET /v1/version"};
   EXPECT_THAT(list_permitted_routes(TokenRole::kReadOnly),
               testing::UnorderedElementsAreArray(expected));
+  expected.insert(expected.end(),
+                  {"POST /v1/incidents", "DELETE /v1/incidents/{id}",
+                   "POST /v1/incidents/{id}/notes", "POST /v1/webhooks/alertmanager"});
   EXPECT_THAT(list_permitted_routes(TokenRole::kOperator),
               testing::UnorderedElementsAreArray(expected));
+}
+
+TEST(RouteAccessTest, EveryScopedRouteWithAnIdentifierChecksItsIncident) {
+  for (const Route& route : list_routes()) {
+    if (route.path.find("{id}") == std::string_view::npos) continue;
+    EXPECT_NE(route.scoped_access, ScopedAccess::kByHandler) << route.path;
+  }
+}
+
+TEST(ScopeLimiterTest, PollingDelaysNeitherAlertsNorOtherScopes) {
+  const AccessScope first{{parse_prefix("198.18.0.0/25").value()}};
+  const AccessScope second{{parse_prefix("198.18.0.128/25").value()}};
+  const TimePoint now(1h);
+  ScopeLimiter limiter;
+  const auto count_admitted = [&](const AccessScope& scope, bool is_change, TimePoint time) {
+    int count = 0;
+    for (int index = 0; index < 1000; ++index)
+      count += limiter.admit_request(scope, is_change, time) ? 1 : 0;
+    return count;
+  };
+  EXPECT_EQ(count_admitted(first, false, now), 100);
+  EXPECT_EQ(count_admitted(AccessScope(first), false, now), 0);
+  EXPECT_EQ(count_admitted(first, true, now), 60);
+  EXPECT_EQ(count_admitted(second, false, now), 100);
+  EXPECT_EQ(count_admitted({}, false, now), 0);  // The total is used up.
+  EXPECT_EQ(count_admitted(first, false, now + 1s), 10);
+  EXPECT_EQ(count_admitted(first, true, now + 1s), 1);
 }
 
 TEST(RouteAccessTest, RouteWithoutADeclarationIsClosedToScopedTokens) {

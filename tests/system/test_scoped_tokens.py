@@ -1,0 +1,185 @@
+"""Tokens that are scoped to prefixes, on real daemons."""
+
+import json
+import time
+from typing import Any
+
+import pytest
+
+from support.lab import Manager, send_request, wait_until
+from support.openapi import OPENAPI, OPERATIONS, CheckedClient, assert_error
+from support.operator import add_scoped_token, run_cli, wait_for_limits
+from support.scenarios import VICTIM, VICTIM_ASN, make_chain, make_flood
+
+RED_PREFIX = "198.18.0.0/25"
+BLUE_PREFIX = "198.18.0.128/25"
+BLUE_VICTIM = "198.18.0.129/32"
+INCIDENT_READS = [
+    ("", ""),
+    ("/notes", ""),
+    ("/timeline", ""),
+    *(("/report", f"?format={name}") for name in ("markdown", "json", "dot")),
+    *(("/export", f"?format={name}") for name in ("markdown", "json", "csv")),
+]
+
+
+def submit_alert(manager: Manager, token: str | None, destination: str, **fields: Any) -> Any:
+    alert = {"destination": destination, "vector": "tcp_syn", **fields}
+    return manager.request("POST", "/v1/incidents", alert, token)
+
+
+def read_everything(manager: Manager, token: str, incident_id: str) -> str:
+    """Returns the bodies of all reads that a scoped token may make."""
+    client = CheckedClient(token)
+    bodies = [
+        client.call(manager, "GET", "/v1/incidents/{id}" + suffix, query=query, id=incident_id)
+        for suffix, query in INCIDENT_READS
+    ]
+    for path in "/v1/incidents", "/v1/session", "/v1/version":
+        bodies.append(client.call(manager, "GET", path))
+    scoped = {key for key, item in OPERATIONS.items() if key[0] == "GET" and "x-scoped" in item}
+    assert client.called_operations == scoped
+    return json.dumps(bodies)
+
+
+def assert_hidden(manager: Manager, token: str, incident_id: str) -> None:
+    """Each operation answers for the incident as it does for an unknown one."""
+    for method, path in OPERATIONS:
+        if not path.startswith("/v1/incidents/{id}"):
+            continue
+        hidden, unknown = (
+            manager.request(method, path.format(id=name), {"text": "x"}, token)
+            for name in (incident_id, "0" * 16)
+        )
+        assert hidden.status >= 403, path
+        assert hidden.text.replace(incident_id, "0" * 16) == unknown.text
+
+
+@pytest.mark.sanitizer
+def test_customer_sees_only_its_own_incidents_also_within_a_wider_one(start_lab: Any) -> None:
+    flows = [make_flood("b", pps=500), make_flood("c", id="blue", destination=BLUE_VICTIM, pps=500)]
+    scenario = make_chain(3, flows=flows)
+    scenario["networks"][0]["manager_count"] = 2
+    lab = start_lab(scenario)
+    first, second = managers = [lab.get_manager(VICTIM_ASN, index) for index in range(2)]
+    red = add_scoped_token(managers, "red", [RED_PREFIX])
+    blue = add_scoped_token(managers, "blue", [BLUE_PREFIX])
+    for (method, path), operation in OPERATIONS.items():
+        if operation.get("security", OPENAPI["security"]) and "x-scoped" not in operation:
+            response = first.request(method, path.format(id="absent"), token=red)
+            assert_error(response, 403, "forbidden", "scoped to prefixes")
+
+    lab.sleep_until(3)
+    red_id = submit_alert(first, red, VICTIM).body["id"]
+    blue_id = submit_alert(first, blue, BLUE_VICTIM).body["id"]
+    for destination in BLUE_VICTIM, "198.18.0.0/24", "198.18.4.1":
+        assert_error(submit_alert(first, red, destination), 403, "forbidden", "outside")
+    notes_path = f"/v1/incidents/{red_id}/notes"
+    first.request("POST", notes_path, {"text": "internal remark"})
+    first.request("POST", notes_path, {"text": "public remark", "public": True})
+    assert first.request("POST", notes_path, {"text": "own remark"}, red).body["public"]
+    first.request("POST", f"/v1/incidents/{blue_id}/notes", {"text": "blue remark"}, blue)
+    secrets = [blue_id, "198.18.0.129", "c-edge", "blue", "internal remark"]
+
+    def get_incident(manager: Manager) -> Any:
+        time.sleep(0.1)  # Stays within the scope's request rate.
+        return manager.request("GET", f"/v1/incidents/{red_id}", token=red).body
+
+    def assert_isolation(manager: Manager, *hidden_ids: str) -> None:
+        text = read_everything(manager, red, red_id)
+        assert all(part in text for part in ("b-edge", "limit_placed", "public remark", "own rem"))
+        assert [secret for secret in [*secrets, *hidden_ids] if secret in text] == []
+        for hidden_id in hidden_ids:
+            assert_hidden(manager, red, hidden_id)
+
+    wait_until(lambda: len(lab.read_history("rule", action="install")) == 2)
+    wait_until(lambda: "limit_placed" in first.request("GET", notes_path[:-5] + "timeline").text)
+    assert_isolation(first, blue_id)
+
+    wide_id = submit_alert(first, None, "198.18.0.0/24").body["id"]
+    first.request("POST", f"/v1/incidents/{wide_id}/notes", {"text": "wide remark", "public": True})
+    secrets += ["198.18.0.0/24", "wide remark"]
+    for entry in {"asn": 64513, "link": "b-edge"}, {"asn": 64514, "link": "c-edge"}:
+        path = f"/v1/incidents/{wide_id}/overrides"
+        assert first.request("POST", path, {**entry, "mode": "pinned"}).status == 200
+    wait_until(lambda: len(get_incident(first)["shared_limits"]) == 2)
+    # The prefix's rule on c-edge applies to this customer's traffic too.
+    assert {limit["link"] for limit in get_incident(first)["shared_limits"]} == {"b-edge", "c-edge"}
+    secrets.remove("c-edge")
+    assert [entry["link"] for entry in get_incident(first)["ingress"]] == ["b-edge"]
+    repeated = submit_alert(second, red, VICTIM)
+    assert (repeated.body["id"], repeated.body["shared"]) == (red_id, True)
+    assert wide_id not in repeated.text
+    response = first.request("DELETE", f"/v1/incidents/{red_id}", token=red)
+    assert_error(response, 403, "forbidden", "part of a wider incident")
+    assert_isolation(first, wide_id)
+
+    first.kill()
+    assert second.request("DELETE", f"/v1/incidents/{wide_id}").status == 200
+    assert get_incident(second)["state"] == "closed"
+    assert_isolation(second, wide_id)
+    assert 0 < get_incident(second)["volumes"]["offered_packets"] < 600 * lab.get_time_s()
+
+
+def test_customer_cannot_exhaust_the_member_or_override_its_operator(start_lab: Any) -> None:
+    manager = start_lab(make_chain()).get_manager(VICTIM_ASN)
+    red = add_scoped_token([manager], "red", ["198.18.0.0/28"], max_targets=9)
+    blue = add_scoped_token([manager], "blue", ["198.18.0.16/28"])
+    assert_error(submit_alert(manager, red, VICTIM, tolerated_pps=1), 403, "forbidden", "tolerated")
+    path = "/v1/incidents/" + submit_alert(manager, red, VICTIM, observed_pps=1e9).body["id"]
+    assert manager.get(path)["observed_pps"] is None
+    assert_error(manager.request("DELETE", path + "?silence_s=9", token=red), 403, "forbidden")
+    manager.request("PATCH", path, {"tolerated_pps": 5})
+    assert_error(manager.request("DELETE", path, token=red), 403, "forbidden", "set a rate")
+    manager.request("PATCH", path, {"tolerated_pps": "automatic"})
+    assert manager.request("DELETE", path, token=red).body["closed_by"] == "red"
+    path = "/v1/incidents/" + submit_alert(manager, None, VICTIM).body["id"]
+    assert_error(manager.request("DELETE", path, token=red), 403, "forbidden", "has alerted it")
+    manager.request("DELETE", path)
+
+    def submit_notification(token: str, hosts: range) -> Any:
+        labels = [{"destination": f"198.18.0.{host}", "vector": "udp"} for host in hosts]
+        alerts = [{"status": "firing", "labels": {**each, "tolerated_pps": "1"}} for each in labels]
+        return manager.request("POST", "/v1/webhooks/alertmanager", {"alerts": alerts}, token)
+
+    assert_error(submit_notification(red, range(16)), 403, "forbidden", "9 open targets")
+    response = submit_alert(manager, red, VICTIM, vector="udp", destination_port=53)
+    assert_error(response, 403, "forbidden", "9 open targets")
+    assert submit_alert(manager, red, VICTIM, vector="udp").status == 200
+    # Together, the two customers' hosts become one aggregate.
+    assert len(submit_notification(blue, range(16, 25)).body["incident_ids"]) == 9
+    (aggregate,) = manager.get("/v1/incidents?state=open")["incidents"]
+    assert aggregate["destination"] == "198.18.0.0/27"
+    assert manager.get("/v1/incidents/" + aggregate["id"])["tolerated_automatic"]
+    parts = run_cli(manager, "incident", "list", "--state=open", f"--token={red}", "--json")
+    destinations = {part["destination"] for part in parts["incidents"] if part["shared"]}
+    assert destinations == {f"198.18.0.{host}/32" for host in range(9)}
+    assert_hidden(manager, red, aggregate["id"])
+
+    # Each If-Match may be 4 s ahead of the previous change, but not of the clock.
+    statuses = []
+    for offset_s in 3, 6:
+        entity_tag = f"{int((time.time() + offset_s) * 1e6)}-1"
+        headers = {"Authorization": f"Bearer {red}", "If-Match": entity_tag}
+        url = f"{manager.api_url}{path}/notes"
+        statuses.append(send_request("POST", url, {"text": entity_tag}, headers).status)
+    assert statuses == [200, 400]
+    assert manager.request("POST", "/v1/incidents", " " * 70_000, red).status == 413
+    wait_until(
+        lambda: 503 in [manager.request("GET", "/v1/session", token=red).status for _ in range(99)]
+    )
+    assert submit_alert(manager, red, VICTIM, vector="udp").status == 200
+    assert manager.request("GET", "/v1/session", token=blue).status == 200
+
+
+def test_customers_close_does_not_silence_the_detector(start_lab: Any) -> None:
+    scenario = make_chain(flows=[make_flood(start_s=6)])
+    scenario["networks"][0]["detector"] = {"threshold_pps": 500}
+    manager = start_lab(scenario).get_manager(VICTIM_ASN)
+    red = add_scoped_token([manager], "red", [RED_PREFIX])
+    alert = {"destination": VICTIM}
+    path = "/v1/incidents/" + manager.request("POST", "/v1/incidents", alert, red).body["id"]
+    wait_for_limits(manager, {"b-edge": "active"})
+    assert manager.request("DELETE", path, token=red).status == 200
+    (incident,) = wait_until(lambda: manager.get("/v1/incidents?state=open")["incidents"])
+    assert incident["opened_by"].startswith("detector")

@@ -1,0 +1,132 @@
+#include "api/timeline.h"
+
+#include <gmock/gmock.h>
+
+namespace bifrost {
+namespace {
+
+// One replica, which receives a report every second.
+class RecordingReplica final : public Clock {
+ public:
+  explicit RecordingReplica(Duration wall_offset, const char* destination = "198.18.0.1")
+      : wall_offset_(wall_offset) {
+    *report_.mutable_filter() = to_wire(TrafficFilter{parse_prefix(destination).value()});
+    report_.mutable_findings()->set_offered_pps(1000);
+    report_.mutable_findings()->set_offered_bps(800'000);
+    report_.mutable_findings()->set_is_flooded(true);
+  }
+
+  TimePoint now() const override { return TimePoint(elapsed_); }
+  WallTime wall_now() const override { return WallTime(elapsed_ + wall_offset_); }
+
+  void receive_reports(int count, std::optional<wire::LeaseState> state = {},
+                       const std::string& lease_id = "lease") {
+    report_.mutable_findings()->clear_limits();
+    if (state) {
+      wire::LeaseStatus& status = *report_.mutable_findings()->add_limits()->mutable_status();
+      status.set_lease_id(lease_id);
+      status.set_state(*state);
+      status.set_expires_in_ms(1000);
+      status.mutable_limit()->set_link("edge");
+    }
+    for (int index = 0; index < count; ++index, elapsed_ += 1s)
+      recorder.record_report(report_, *this);
+  }
+
+  TargetTimelines get_timelines() const {
+    TargetTimelines timelines;
+    recorder.write_timeline(timelines);
+    return timelines;
+  }
+  wire::IncidentFindings& get_findings() { return *report_.mutable_findings(); }
+
+  TimelineRecorder recorder;
+
+ private:
+  Duration wall_offset_;
+  Duration elapsed_{};
+  wire::DriverReport report_;
+};
+
+// Returns "SECONDS EVENT" for each transition.
+std::vector<std::string> list_timeline_events(const TargetTimelines& timelines) {
+  IncidentHistory history{.openings = {{}}};
+  history.incident.view.timelines = timelines;
+  std::vector<std::string> names;
+  const Json timeline = convert_timeline(history);
+  for (const Json& event : timeline.at("events")) {
+    if (!event.contains("actor"))
+      names.push_back(fmt::format("{} {}", event.value("unix_s", 0), event.value("event", "")));
+  }
+  return names;
+}
+
+TEST(TimelineTest, CopiesOfReplicasWithSkewedClocksMergeIntoOne) {
+  RecordingReplica first(100s);
+  RecordingReplica second(102s);
+  for (RecordingReplica* replica : {&first, &second}) {
+    replica->receive_reports(1, wire::LEASE_STATE_AWAITING_APPROVAL);
+    replica->receive_reports(1, wire::LEASE_STATE_PENDING);
+    replica->receive_reports(18, wire::LEASE_STATE_ACTIVE);
+    replica->receive_reports(1);
+    replica->receive_reports(9, wire::LEASE_STATE_ACTIVE);
+    replica->get_findings().set_is_flooded(false);
+    replica->receive_reports(1);
+  }
+  TargetTimelines timelines = first.get_timelines();
+  const std::vector<std::string> expected = {"100 flood_detected", "100 limit_awaiting_approval",
+                                             "102 limit_placed",   "120 limit_ended",
+                                             "121 limit_placed",   "130 flood_ended",
+                                             "130 limit_ended"};
+  EXPECT_EQ(list_timeline_events(timelines), expected);
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    merge_timelines(second.get_timelines(), timelines);
+    EXPECT_EQ(list_timeline_events(timelines), expected);
+    EXPECT_EQ(sum_volumes(timelines).offered_packets(), 30'000);
+    EXPECT_EQ(sum_volumes(timelines).offered_bytes(), 3'000'000);
+  }
+}
+
+TEST(TimelineTest, RestartedReplicaContinuesTheStoredTimeline) {
+  RecordingReplica previous(100s);
+  previous.receive_reports(11, wire::LEASE_STATE_ACTIVE);
+  RecordingReplica restarted(130s);
+  restarted.receive_reports(1, wire::LEASE_STATE_ACTIVE);
+  restarted.recorder.merge_stored_timelines(previous.get_timelines());
+  restarted.receive_reports(4, wire::LEASE_STATE_ACTIVE);
+  restarted.recorder.merge_stored_timelines(previous.get_timelines());
+  restarted.receive_reports(1);
+  EXPECT_THAT(list_timeline_events(restarted.get_timelines()),
+              testing::ElementsAre("100 flood_detected", "100 limit_placed", "135 limit_ended"));
+  const Json volumes = convert_volumes({.opened_at = WallTime(100s),
+                                        .closed_at = WallTime(135s),
+                                        .timelines = restarted.get_timelines()});
+  EXPECT_EQ(volumes.at("offered_packets"), 15'000);
+  EXPECT_EQ(volumes.at("lower_bound"), true);
+}
+
+TEST(TimelineTest, CountsThePacketsOfNestedDestinationsOnce) {
+  TargetTimelines timelines;
+  for (const auto& [destination, report_count] :
+       {std::pair("198.18.0.0/24", 6), {"198.18.0.1", 5}, {"198.18.0.2", 5}, {"198.18.1.1", 2}}) {
+    RecordingReplica replica(0s, destination);
+    replica.receive_reports(report_count);
+    replica.recorder.write_timeline(timelines);
+  }
+  EXPECT_EQ(sum_volumes(timelines).offered_packets(), 9000);
+}
+
+TEST(TimelineTest, InventedLeasesAreBoundedAndHideNoEndOfTheFlood) {
+  RecordingReplica replica(0s);
+  for (int index = 0; index < kMaxTransitionCount; ++index)
+    replica.receive_reports(1, wire::LEASE_STATE_ACTIVE, std::to_string(index));
+  replica.get_findings().set_is_flooded(false);
+  replica.receive_reports(1);
+  const TargetTimelines timelines = replica.get_timelines();
+  EXPECT_TRUE(timelines.begin()->second.is_truncated());
+  EXPECT_LE(timelines.begin()->second.transitions_size(), kMaxTransitionCount);
+  EXPECT_THAT(list_timeline_events(timelines), testing::Contains("1024 flood_ended"));
+}
+
+}  // namespace
+}  // namespace bifrost
