@@ -112,6 +112,54 @@ TEST_F(CatalogTest, StateIsIndependentOfRegisterOrder) {
   }
 }
 
+std::string describe_groups(const IncidentCatalog& catalog) {
+  std::string text;
+  for (const IncidentRecord* record : catalog.get_open_records()) {
+    const IncidentRecord* target = catalog.find_target(record->id);
+    text += fmt::format("{} {} {} [{}] [{}] [{}]\n", record->id,
+                        catalog.find_primary(record->id)->id, target == nullptr ? "" : target->id,
+                        fmt::join(catalog.get_merged_ids(*record), ","),
+                        fmt::join(catalog.get_served_ids(*record), ","),
+                        fmt::join(catalog.get_overlapping_ids(*record), ","));
+  }
+  for (const auto* records : {&catalog.get_open_primaries(), &catalog.get_targets(),
+                              &catalog.get_prefix_targets(), &catalog.get_open_aggregates()}) {
+    for (const IncidentRecord* record : *records) text += record->id + " ";
+    text += "\n";
+  }
+  return text;
+}
+
+TEST_F(CatalogTest, GroupsAfterEachChangeEqualThoseOfANewCatalog) {
+  std::mt19937 random(7);
+  Replica updated;
+  for (size_t index = 0; index < 300; ++index) {
+    const std::string earlier_id = fmt::format("id{}", random() % (index + 1));
+    if (const auto kind = random() % 8; kind < 4) {
+      const IpAddress address =
+          parse_prefix(fmt::format("198.18.{}.{}", random() % 4, random() % 4))->address;
+      const int length = std::array{32, 32, 32, 31, 24, 23}[random() % 6];
+      add_opening(fmt::format("id{}", index), to_string(make_prefix(address, length)),
+                  random() % 2 == 0 ? wire::VECTOR_UDP : wire::VECTOR_TCP_SYN)
+          .set_is_aggregate(length == 24 && random() % 2 == 0);
+    } else if (kind == 4) {
+      add_event(earlier_id).set_covers_all_vectors(true);
+    } else {
+      const auto& records = updated.catalog.get_open_records();
+      add_event(records.empty() ? earlier_id : records[random() % records.size()]->id)
+          .mutable_closed();
+    }
+    updated.apply_events({events_.back()});
+    if (random() % 3 == 0) continue;  // Several changes can precede a read.
+    IncidentCatalog rebuilt;
+    rebuilt.mark_history_verified();
+    for (const auto& [key, entry] : updated.registers.get_registers()) {
+      if (key.starts_with(kIncidentKeyPrefix)) rebuilt.apply_incident_register(entry);
+    }
+    ASSERT_EQ(describe_groups(updated.catalog), describe_groups(rebuilt)) << index;
+  }
+}
+
 TEST_F(CatalogTest, AlertWithoutVectorWidensOnlyIncidentOfSameDestination) {
   add_opening("subnet", "10.0.0.0/24");
   apply_events();
