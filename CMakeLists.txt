@@ -49,8 +49,8 @@ include(cmake/Dependencies.cmake)
 include(cmake/Modules.cmake)
 
 add_subdirectory(proto)
-# A module depends only on those before it.
-foreach(module common packet digest roster trace profile evidence lease catalog incident
+# A module depends only on those before it. reflection follows the subdirectories of incident.
+foreach(module common packet digest roster trace profile evidence lease catalog incident reflection
                store xdp capture rpc http dataplane probe flow manager enforcer api onboarding cli app)
   add_subdirectory(src/${module})
 endforeach()

@@ -258,6 +258,10 @@ paths:
           in: query
           description: follow_matches is classic traceback, a benchmark baseline that can miss members.
           schema: {enum: [complete, follow_matches], default: complete}
+        - name: source
+          in: query
+          description: An own prefix. Traces the packets from it, to any destination.
+          schema: {type: string}
       requestBody: {$ref: "#/components/requestBodies/Capture"}
       responses:
         "200":
@@ -280,6 +284,72 @@ paths:
         "200":
           description: The trace. It has no packets when no probe saw one within 1.5 s.
           content: {application/json: {schema: {$ref: "#/components/schemas/Trace"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/source-traces:
+    post:
+      operationId: traceSource
+      summary: Sample and trace the UDP packets from an own prefix to a port; places no limit
+      security: [token: [operator]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [source, destination_port]
+              properties:
+                source: {type: string}
+                destination_port: {$ref: "#/components/schemas/Uint16"}
+      responses:
+        "200":
+          description: The links on which the packets of about a second entered.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [match, sample_count, entries, unreached, risk]
+                properties:
+                  match: {type: string}
+                  sample_count: {type: integer}
+                  entries: {$ref: "#/components/schemas/RequestEntries"}
+                  unreached: {$ref: "#/components/schemas/Unreached"}
+                  risk: {enum: [unprobed_exit, multihomed, null], description: Why unsent_count proves no forgery.}
+                  explanation: {type: string}
+                  members: {type: array, items: {$ref: "#/components/schemas/Member"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/spoofing:
+    get:
+      operationId: listSpoofingLinks
+      summary: List this member's links that have had a lease with proven forgery
+      responses:
+        "200":
+          description: The links, latest first, from the latest 10,000 records of such leases.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [links, history]
+                properties:
+                  history: {$ref: "#/components/schemas/History"}
+                  links:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        link: {type: string}
+                        direction: {$ref: "#/components/schemas/Direction"}
+                        peers: {$ref: "#/components/schemas/Peers"}
+                        active: {type: boolean, description: Such a lease has not ended.}
+                        first_unix_s: {type: number}
+                        last_unix_s: {type: number}
+                        incident_count: {type: integer}
+                        requester_asns: {type: array, items: {type: integer}}
+                        sources: {type: array, items: {type: string}, description: Up to 16 forged prefixes.}
+                        ports: {type: array, items: {type: integer}}
+                        dropped_packet_count: {type: integer}
+                        lease_id: {type: string, description: The latest lease; see its abuse report.}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/leases:
@@ -789,6 +859,7 @@ components:
         mode: {enum: [automatic, manual, observe]}
         verdict_policy: {enum: [strict, gated]}
         proposals: {$ref: "#/components/schemas/Proposals"}
+        reflections: {$ref: "#/components/schemas/Reflections"}
         capacity_fraction:
           type: [number, "null"]
           description: The victim's traffic divided by its capacity, if that is known.
@@ -922,6 +993,56 @@ components:
           explanation: {type: string}
           command: {type: [string, "null"], description: Null in observe mode.}
 
+    Reflections:
+      type: array
+      description: The requests of each reflected service. A list omits path and sample_headers.
+      items:
+        type: object
+        required: [port, service, source, explanation, entries, unreached]
+        properties:
+          port: {$ref: "#/components/schemas/Uint16"}
+          service: {type: [string, "null"]}
+          source: {type: string}
+          explanation: {type: string}
+          reflector_count: {type: integer, description: Among the sampled replies.}
+          round_count: {type: integer}
+          entries: {$ref: "#/components/schemas/RequestEntries"}
+          unreached: {$ref: "#/components/schemas/Unreached"}
+          path: {type: array, items: {$ref: "#/components/schemas/Link"}}
+          sample_headers: {$ref: "#/components/schemas/SampleHeaders"}
+
+    RequestEntries:
+      type: array
+      description: An incident's entries have the fields from match to command, and a source trace's those after them.
+      items:
+        type: object
+        required: [asn, link, direction, origin, match_count, false_match_bound, offered_pps]
+        properties:
+          asn: {type: integer}
+          link: {type: string}
+          direction: {$ref: "#/components/schemas/Direction"}
+          origin: {enum: [customer, outside, unprobed, boundary]}
+          boundary_asn: {type: integer}
+          peers: {$ref: "#/components/schemas/Peers"}
+          match_count: {type: integer}
+          false_match_bound: {type: number}
+          offered_pps: {type: number}
+          match: {type: [string, "null"], description: The rule in words.}
+          peak_pps: {type: number}
+          forgery_proven: {type: boolean}
+          risk:
+            enum: [shared_link, other_requests, coverage_gap, unseen_queries, unprobed_exit,
+                   multihomed, sent_by_member, unknown, null]
+            description: Why the rule could drop the victim's own queries, and so needs approval.
+          explanation: {type: string}
+          state: {enum: [limited, unlimited, proposed, lifted, ended]}
+          limit: {anyOf: [{$ref: "#/components/schemas/Leases/items"}, {type: "null"}]}
+          command: {type: [string, "null"], description: Orders a proposed rule.}
+          unsent_count: {type: integer, description: Samples that this member's digests lack.}
+          sent_count: {type: integer}
+          unknown_count: {type: integer}
+          sample_headers: {$ref: "#/components/schemas/SampleHeaders"}
+
     Leases:
       type: array
       items:
@@ -930,6 +1051,8 @@ components:
                    state, rate_pps, expires_in_s]
         properties:
           id: {type: string}
+          forged_source: {type: string, description: Only for a reflection's requests. The destination is then a /0.}
+          forgery_proven: {type: boolean, description: The requester's digests lack those requests.}
           asn: {type: integer, description: The hosting member. Only in an incident's limits.}
           requester_asn: {type: integer}
           incident_id: {type: string}
@@ -988,6 +1111,7 @@ components:
         mode: {enum: [ordered, pinned, lifted, automatic]}
         rate_pps: {type: [number, "null"], description: Greater than 0. For ordered and pinned; by default computed.}
         rate_bps: {type: [number, "null"], description: The same in bits of IP packets. With both the lower one applies.}
+        requests: {type: boolean, default: false, description: Applies to a reflection's requests on the link. Excludes rate_bps.}
 
     SampleHeaders:
       type: array

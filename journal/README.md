@@ -42,6 +42,7 @@ Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attem
 - [round-latency](round-latency.md): Waits that added up to a missed deadline.
 - [round-pacing](round-pacing.md): Rounds in an overloaded alliance.
 - [driver-recovery](driver-recovery.md): Drivers that stall or lose their work. *Partly superseded.*
+- [reflection](reflection.md): Tracing forged requests by their source, without limiting the victim's own.
 - [closing](closing.md): Limits that outlasted their flood or incident. *Partly superseded.*
 
 ## Queries

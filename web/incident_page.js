@@ -15,6 +15,7 @@ import {isInForce} from './lease_controls.js';
 import {renderPathCard} from './path_graph.js';
 import {renderRateCard} from './rate_chart.js';
 import {readRateInput, renderRateInput} from './rate_input.js';
+import {renderReflectionCard} from './reflection_cards.js';
 import {
   countUnlimitedEntries, describeSourceState, getLinkKey, isLimited, listSources, sumShares,
 } from './sources.js';
@@ -284,6 +285,7 @@ export async function loadIncidentPage(context, id) {
       h('div.stack', {},
         renderRateCard(context, incident.rate_history), renderUnknownCard(incident, members))),
     renderProposalsCard(context, incident, members),
+    incident.reflections.map((each) => renderReflectionCard(context, incident, each, members)),
     renderEntriesCard(context, incident, selected, members),
     renderLimitsCard(context, incident, selected.flatMap((source) => source.limits), members),
     renderTimelineCard(context, id, timeline),

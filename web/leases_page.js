@@ -11,6 +11,7 @@ import {
   renderCountdown, renderDropCount, renderLeaseActions, renderLeaseEvidence, renderLeaseRate,
   renderLeaseState, submitRevocation,
 } from './lease_controls.js';
+import {renderSpoofingCard} from './reflection_cards.js';
 
 /**
  * @param {PageContext} context
@@ -43,6 +44,9 @@ function renderLeases(context, leases, members) {
 export async function loadLeasesPage(context) {
   const [ended, roster] =
     await Promise.all([callApi('GET', 'leases?state=ended'), callApi('GET', 'members')]);
+  // That list scans the audit log, so it is read only after a recent lease on forged requests.
+  const hasSpoofing = [...context.leases, ...ended.leases].some((lease) => lease.forgery_proven);
+  const spoofingLinks = hasSpoofing ? (await callApi('GET', 'spoofing')).links : [];
   const members = new MemberDirectory(roster.members);
   const confirmRevocation = () => openDialog(context, {
     title: 'Revoke every limit in this network?',
@@ -56,6 +60,7 @@ export async function loadLeasesPage(context) {
       renderAction(context, 'destructive', 'Revoke all', confirmRevocation)),
     renderCard('Current', renderLeases(context, context.leases, members),
       renderFilter(context, 'Filter by member, link or state')),
+    renderSpoofingCard(spoofingLinks),
     renderCard('Recently ended', renderLeases(context, ended.leases, members)),
   ];
 }

@@ -42,7 +42,9 @@ export function listSources(incident) {
     return source;
   };
   for (const limit of incident.limits) getSource(limit).limits.push(limit);
-  for (const override of incident.overrides) getSource(override).override = override;
+  for (const override of incident.overrides) {
+    if (!override.requests) getSource(override).override = override;
+  }
   return sources.sort((left, right) => right.entry.share - left.entry.share);
 }
 

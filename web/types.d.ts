@@ -71,6 +71,7 @@ interface Lease extends LinkEvidence {
   dropped_packet_count?: number;
   would_drop_packet_count?: number;
   other_affected_links?: string[];
+  forgery_proven?: boolean;
 }
 
 interface Limit extends Lease {
@@ -99,6 +100,7 @@ interface Override {
   mode: string;
   rate_pps: number | null;
   rate_bps?: number;
+  requests?: boolean;
 }
 
 interface Unreached {
@@ -107,6 +109,38 @@ interface Unreached {
   partial: boolean;
   detail?: string;
   gaps?: {link: string; reason: string; lost_fraction: number}[];
+}
+
+interface RequestEntry extends LinkEvidence {
+  asn: number;
+  origin: string;
+  match: string;
+  peak_pps: number;
+  forgery_proven: boolean;
+  risk: string | null;
+  explanation: string;
+  state: string;
+  limit: Lease | null;
+}
+
+interface Reflection {
+  service: string | null;
+  port: number;
+  source: string;
+  explanation: string;
+  reflector_count: number;
+  entries: RequestEntry[];
+  unreached: Unreached[];
+}
+
+interface SpoofingLink extends LinkEvidence {
+  active: boolean;
+  last_unix_s: number;
+  incident_count: number;
+  sources: string[];
+  ports: number[];
+  dropped_packet_count: number;
+  lease_id: string;
 }
 
 interface RatePoint {
@@ -143,6 +177,7 @@ interface IncidentSummary {
   overrides: Override[];
   mode: string;
   proposals: Proposal[];
+  reflections: Reflection[];
   capacity_fraction: number | null;
   redirect: (Lease & {ineffective: boolean; offered_pps: number; offered_bps: number}) | null;
   overload: {cause: string; explanation: string} | null;

@@ -49,6 +49,17 @@ bool update_summary(std::multiset<std::string>& summary, const Json& incident) {
       summary.insert(std::move(text));
     }
   }
+  if (incident.contains("reflections")) {
+    for (const Json& reflection : incident["reflections"]) {
+      const int port = reflection.value("port", 0);
+      summary.insert(fmt::format("{} {}", port, reflection.at("unreached").size()));
+      for (const Json& entry : reflection.at("entries")) {
+        summary.insert(fmt::format("{} {} {} {} {}", port, entry.value("asn", 0U),
+                                   entry.value("link", ""), entry.value("state", ""),
+                                   entry.at("risk").dump()));
+      }
+    }
+  }
   return summary != previous_summary;
 }
 

@@ -11,6 +11,7 @@ void check_incidents(const GroundTruth& truth, Report& report);
 void check_leases(const GroundTruth& truth, Report& report);
 void check_overrides(const GroundTruth& truth, Report& report);
 void check_placement(const GroundTruth& truth, Report& report);
+void check_reflections(const GroundTruth& truth, Report& report);
 void check_requests(const GroundTruth& truth, Report& report);
 void check_stored_changes(const GroundTruth& truth, Report& report);
 void check_traces(const GroundTruth& truth, Report& report);

@@ -77,12 +77,14 @@ void GroundTruth::index_rules() {
     const std::pair match(get_link_side(event), parse_rule_filter(event).value());
     const std::string action = event.at("action");
     const double time_s = event.at("t_s");
+    const bool is_source_rule = match.second.destination.length == 0;
+    std::vector<RuleInterval>& rules = is_source_rule ? source_rules_ : rules_;
     if (action == "install") {
-      indexes[match] = rules_.size();
-      rule_indexes_.emplace(match.first, rules_.size());
-      rules_.push_back({match.first, match.second, time_s});
+      indexes[match] = rules.size();
+      if (!is_source_rule) rule_indexes_.emplace(match.first, rules.size());
+      rules.push_back({match.first, match.second, time_s});
     }
-    RuleInterval& rule = rules_[indexes.at(match)];
+    RuleInterval& rule = rules[indexes.at(match)];
     if (action == "install" || action == "renew") {
       rule.updates.push_back({time_s, time_s + event.at("ttl_s").get<double>(),
                               sum_rule_rates(event), event.at("rate_pps")});
@@ -136,9 +138,11 @@ TimeSet GroundTruth::find_full_table_times(Asn asn) const {
   const int max_rules = get_rule_capacity(scenario_.get_network(asn));
   if (max_rules == 0) return make_time_set();
   TimeMap<int> rule_counts;
-  for (const RuleInterval& rule : rules_) {
-    if (rule.side.asn != asn) continue;
-    rule_counts.add({make_closed_interval(rule.begin_s, rule.end_s), 1});
+  for (const auto* rules : {&rules_, &source_rules_}) {
+    for (const RuleInterval& rule : *rules) {
+      if (rule.side.asn == asn)
+        rule_counts.add({make_closed_interval(rule.begin_s, rule.end_s), 1});
+    }
   }
   TimeSet times;
   for (const auto& [part, rule_count] : rule_counts) {

@@ -37,6 +37,8 @@ class GroundTruth {
   const FaultTimeline& get_outages() const { return outages_; }
   const TrafficTruth& get_traffic() const { return traffic_; }
   const std::vector<RuleInterval>& get_rules() const { return rules_; }
+  // Those for any destination, which limit a reflection's requests. get_rules() omits them.
+  const std::vector<RuleInterval>& get_source_rules() const { return source_rules_; }
 
   const EventList& list_events(const std::string& type) const;
   const EventList& list_events(const std::string& type, const AlertSpec& alert) const;
@@ -65,6 +67,7 @@ class GroundTruth {
   FaultTimeline outages_;
   TrafficTruth traffic_;
   std::vector<RuleInterval> rules_;
+  std::vector<RuleInterval> source_rules_;
   std::multimap<LinkSide, size_t> rule_indexes_;
 };
 

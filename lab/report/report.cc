@@ -39,6 +39,7 @@ Result<Report> check_history(const Scenario& scenario, const std::vector<Json>& 
     check_unreached(truth, report);
     check_stored_changes(truth, report);
     check_incidents(truth, report);
+    check_reflections(truth, report);
     summarize_links(truth, report);
     summarize_timing(truth, report);
     summarize_usage(truth, report);

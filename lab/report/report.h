@@ -68,6 +68,19 @@ struct LinkReport {
   LossCounts connections;
 };
 
+// The forged requests of one flow. Times count from the first alert for its source, or from the
+// flow's start if that is later, and are those of the last of its entries.
+struct ReflectionReport {
+  std::string flow;
+  std::optional<double> named_s;
+  std::optional<double> limited_s;
+  // From the first whole second after limited_s until the flow stops.
+  std::optional<double> ceased_reply_fraction;
+  // From the alert: of the victim's own queries to the same port, and of the replies to those.
+  LossCounts queries;
+  LossCounts answers;
+};
+
 // Entries on which the promises allow any verdict, and what became of their packets.
 struct BandCounts {
   int entry_count = 0;
@@ -116,6 +129,7 @@ struct Report {
   std::vector<Violation> unchecked;
   std::vector<IncidentReport> incidents;
   std::vector<LinkReport> links;
+  std::vector<ReflectionReport> reflections;
   BandReport band;
   int innocent_limit_count = 0;     // Rules on links without their flood, in the band or not.
   int64_t traced_packet_count = 0;  // In the results of traces and query loads.

@@ -59,6 +59,15 @@ Json convert_link(const LinkReport& link) {
           {"connections", convert_loss(link.connections)}};
 }
 
+Json convert_reflection(const ReflectionReport& reflection) {
+  return {{"flow", reflection.flow},
+          {"named_s", convert_optional(reflection.named_s)},
+          {"limited_s", convert_optional(reflection.limited_s)},
+          {"ceased_reply_fraction", convert_optional(reflection.ceased_reply_fraction)},
+          {"queries", convert_loss(reflection.queries)},
+          {"answers", convert_loss(reflection.answers)}};
+}
+
 Json convert_band(const BandReport& band) {
   const auto convert_kind = [](const BandCounts& counts) {
     return Json{{"entry_count", counts.entry_count},
@@ -162,6 +171,16 @@ std::string format_link_loss(const LinkReport& link) {
                      format_percentage(link.connections.get_fraction()));
 }
 
+std::string format_reflection(const ReflectionReport& reflection) {
+  return fmt::format(
+      "Requests of {}: named {}, limited {}. Replies ceased: {}. Own queries lost: {}, and their "
+      "answers: {}.\n",
+      reflection.flow, format_seconds(reflection.named_s), format_seconds(reflection.limited_s),
+      format_percentage(reflection.ceased_reply_fraction),
+      format_percentage(reflection.queries.get_fraction()),
+      format_percentage(reflection.answers.get_fraction()));
+}
+
 std::string format_violations(const std::vector<Violation>& violations) {
   return format_list(violations, kMaxListLength, [](const Violation& violation) {
     return fmt::format("  [{}] {}\n", violation.promise, violation.message);
@@ -206,6 +225,8 @@ Json convert_report(const Report& report) {
                {"links", Json::array()},
                {"usage", Json::array()}};
   for (const UsageReport& usage : report.usage) json["usage"].push_back(convert_usage(usage));
+  for (const ReflectionReport& reflection : report.reflections)
+    json["reflections"].push_back(convert_reflection(reflection));
   for (const LinkReport& link : report.links) json["links"].push_back(convert_link(link));
   for (const IncidentReport& incident : report.incidents) {
     json["incidents"].push_back(convert_incident(incident));
@@ -225,6 +246,7 @@ std::string format_band(const BandReport& band) {
 
 std::string format_report(const Report& report) {
   std::string text = format_list(report.incidents, kMaxDetailedIncidentCount, format_incident);
+  text += format_list(report.reflections, kMaxListLength, format_reflection);
   text += format_quantiles("Time to name", report, &IncidentReport::named_s);
   text += format_quantiles("Time to limit", report, &IncidentReport::limited_s);
   if (report.incidents.size() > kMaxDetailedIncidentCount) text += format_time_table(report.timing);

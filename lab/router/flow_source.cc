@@ -16,6 +16,15 @@ FlowSource::FlowSource(const Scenario& scenario, uint32_t flow_index, uint32_t p
 
 void FlowSource::generate_packets(double previous_s, double now_s, TimePoint now,
                                   std::vector<Packet>& packets) {
+  if (flow_.is_reflected) {
+    for (const PacketSpec& request : std::exchange(reflected_requests_, {})) {
+      packets.push_back({.spec = build_reflected_reply(flow_, request, random_),
+                         .flow_index = flow_index_,
+                         .path_index = path_index_,
+                         .sent_s = now_s});
+    }
+    return;
+  }
   due_count_ += flow_.count_packets(previous_s, now_s) * flow_.paths[path_index_].share;
   if (sessions_) {
     const double count = std::floor(due_count_);

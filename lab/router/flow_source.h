@@ -22,6 +22,8 @@ class FlowSource {
   void generate_packets(double previous_s, double now_s, TimePoint now,
                         std::vector<Packet>& packets);
   // Takes a SYN-ACK or a request that left the path's first link. Requires a legitimate flow.
+  // The next generate_packets() replies once to `request`.
+  void reflect_request(const PacketSpec& request) { reflected_requests_.push_back(request); }
   void receive_answer(const Packet& answer, TimePoint now);
   // Returns the connections whose timeout passed since the previous call.
   ConnectionCounts take_connection_counts() { return std::exchange(counts_, {}); }
@@ -47,6 +49,7 @@ class FlowSource {
   std::deque<std::pair<TimePoint, PacketSpec>> pending_replies_;  // ACKs, or solicited datagrams.
   std::optional<SessionSource> sessions_;
   ConnectionCounts counts_;
+  std::vector<PacketSpec> reflected_requests_;
 };
 
 }  // namespace bifrost::lab

@@ -91,6 +91,10 @@ void Forwarder::add_route(const RouteKey& key) {
         route.service_indexes.push_back(index);
       }
     }
+    if (flow.reflection) {
+      for (const PathSpec& path : scenario_.flows[flow.reflection->reply_flow_index].paths)
+        route.reflectors.push_back(outputs_.get_next_hop(path.hops.front().asn));
+    }
   }
   if (!hop.outbound_link.empty()) {
     if (const LinkSpec& link = scenario_.get_link(hop.outbound_link); link.capacity_bps) {
@@ -120,6 +124,9 @@ void Forwarder::forward_packet(Packet packet, double now_s, TimePoint now) {
   if (entry == routes_.end() || packet.spec.payload_size > kMaxPayloadSize) return;
   Route& route = entry->second;
   if (packet.is_reversed()) return forward_answer(route, packet, now);
+  const FlowSpec& flow = scenario_.flows[packet.flow_index];
+  if (flow.is_reflected && packet.kind == PacketKind::kTrigger && route.source)
+    return route.source->reflect_request(packet.spec);
   const bool is_flow_packet = packet.kind == PacketKind::kFlow;
   route.counts.offered += is_flow_packet && route.source;
   if (packet.kind != PacketKind::kTrigger && !cross_network(route, packet, now)) return;
@@ -127,7 +134,6 @@ void Forwarder::forward_packet(Packet packet, double now_s, TimePoint now) {
     ++packet.hop_index;
     return route.forward.next_hop(packet);
   }
-  const FlowSpec& flow = scenario_.flows[packet.flow_index];
   if (packet.kind == PacketKind::kTrigger) {
     return send_answer(route, packet, PacketKind::kAnswer, build_request(flow, packet.spec), now);
   }
@@ -137,10 +143,27 @@ void Forwarder::forward_packet(Packet packet, double now_s, TimePoint now) {
   outputs_.on_delivery(packet);
   if (!serve_packet(route, packet.spec, now)) {
     ++route.counts.unserved;
+  } else if (flow.reflection) {
+    reflect_request(route, packet);
   } else if (is_syn(packet.spec)) {
     answer_syn(route, packet, now);
   } else if (packet.reply && flow.has_visible_answers) {
     send_answer(route, packet, PacketKind::kReply, build_reply(flow, packet), now);
+  }
+}
+
+// A reflector's address selects its path.
+void Forwarder::reflect_request(const Route& route, const Packet& request) const {
+  const ReflectionSpec& reflection = scenario_.flows[request.flow_index].reflection.value();
+  const std::vector<PathSpec>& paths = scenario_.flows[reflection.reply_flow_index].paths;
+  double position = Random(hash_address(request.spec.destination)).draw_uniform(0, 1);
+  uint32_t path_index = 0;
+  while (path_index + 1 < paths.size() && (position -= paths[path_index].share) >= 0) ++path_index;
+  for (uint32_t index = 0; index < reflection.reply_count; ++index) {
+    route.reflectors[path_index]({.spec = request.spec,
+                                  .flow_index = reflection.reply_flow_index,
+                                  .path_index = path_index,
+                                  .kind = PacketKind::kTrigger});
   }
 }
 

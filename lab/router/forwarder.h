@@ -62,8 +62,9 @@ class Forwarder {
   struct Route {
     Traversal forward;
     Traversal reverse;
-    std::optional<FlowSource> source;     // At the first hop.
-    std::vector<size_t> service_indexes;  // At the last hop: those that may match its packets.
+    std::optional<FlowSource> source;       // At the first hop.
+    std::vector<size_t> service_indexes;    // At the last hop: those that may match its packets.
+    std::vector<PacketHandler> reflectors;  // At the last hop: the start of each reply path.
     Counts counts;
   };
 
@@ -77,6 +78,7 @@ class Forwarder {
   bool serve_packet(const Route& route, const PacketSpec& spec, TimePoint now);
   void send_answer(Route& route, Packet answer, PacketKind kind, const PacketSpec& spec,
                    TimePoint now);
+  void reflect_request(const Route& route, const Packet& request) const;
   void answer_syn(Route& route, const Packet& syn, TimePoint now);
   void forward_answer(Route& route, Packet& answer, TimePoint now);
 

@@ -22,10 +22,6 @@ uint16_t get_payload_size(Vector vector) {
   }
 }
 
-uint64_t hash_address(const IpAddress& address) {
-  return derive_seed(load_big_u64(address.bytes.data()), load_big_u64(&address.bytes[8]));
-}
-
 const ClientFingerprint& get_fingerprint(const IpAddress& source) {
   double position = Random(hash_address(source)).draw_uniform(0, 1);
   for (const ClientFingerprint& fingerprint : kClientFingerprints) {
@@ -109,6 +105,10 @@ void append_frame(std::string& pcap_stream, const PacketSpec& spec, WallTime tim
   std::array<uint8_t, kMaxBuiltFrameSize> frame;
   const size_t size = write_frame(spec, LinkType::kEthernet, frame.data());
   append_pcap_record(pcap_stream, {frame.data(), size}, time, kSnapshotLength);
+}
+
+uint64_t hash_address(const IpAddress& address) {
+  return derive_seed(load_big_u64(address.bytes.data()), load_big_u64(&address.bytes[8]));
 }
 
 IpAddress draw_address(const Prefix& prefix, Random& random) {
@@ -208,6 +208,14 @@ PacketSpec build_response(const FlowSpec& flow, const PacketSpec& request, Rando
   spec.ttl = get_entry_ttl(flow, spec.source);
   spec.payload_size = flow.headers.payload_size.value_or(get_payload_size(flow.vector));
   draw_payload(flow, random, spec);
+  return spec;
+}
+
+PacketSpec build_reflected_reply(const FlowSpec& flow, const PacketSpec& request, Random& random) {
+  PacketSpec spec = reverse_flow_packet(flow, request);
+  spec.identification = random();
+  spec.ttl = get_entry_ttl(flow, spec.source);
+  spec.payload_size = flow.headers.payload_size.value_or(0);
   return spec;
 }
 

@@ -15,7 +15,8 @@ enum class PacketKind : uint8_t {
   kAnswer,  // The victim's SYN-ACK or request, which crosses the path in reverse to the source.
   kAck,     // The client's ACK.
   kReply,   // Any other packet of the victim. The source ignores it.
-  // No packet, but the instruction to the victim to request `spec`. No probe or rule sees it.
+  // No packet, but the instruction to the victim to request `spec`, or to a reflector to answer it.
+  // No probe or rule sees it.
   kTrigger,
 };
 
@@ -51,6 +52,7 @@ size_t decode_packets(std::string_view bytes, std::vector<Packet>& packets);
 // Appends the packet's Ethernet frame to a pcap stream, truncated as a mirror port would.
 void append_frame(std::string& pcap_stream, const PacketSpec& spec, WallTime time);
 
+uint64_t hash_address(const IpAddress& address);
 IpAddress draw_address(const Prefix& prefix, Random& random);
 
 // Returns a packet of `vector` with random header fields. Empty `sources` allow any address.
@@ -70,6 +72,9 @@ PacketSpec build_request(const FlowSpec& flow, const PacketSpec& response);
 PacketSpec build_reply(const FlowSpec& flow, const Packet& packet);
 // Returns the remote host's packet that answers the victim's UDP `request`.
 PacketSpec build_response(const FlowSpec& flow, const PacketSpec& request, Random& random);
+
+// Returns one of the packets of `flow` with which a reflector answers `request`.
+PacketSpec build_reflected_reply(const FlowSpec& flow, const PacketSpec& request, Random& random);
 
 // The same SYN always gets the same sequence number, which a forger cannot predict.
 PacketSpec build_syn_ack(const PacketSpec& syn, uint64_t secret);

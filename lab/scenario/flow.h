@@ -95,6 +95,12 @@ struct ReplySpec {
   uint16_t payload_size = 0;
 };
 
+// The destination answers each delivered packet with `reply_count` packets of another flow.
+struct ReflectionSpec {
+  uint32_t reply_flow_index = 0;
+  uint32_t reply_count = 1;
+};
+
 struct PulseSpec {
   double on_s = 0;
   double off_s = 0;
@@ -135,6 +141,9 @@ struct FlowSpec {
   std::optional<ReplySpec> replies;
   // The victim initiates each session or, without sessions, requests each packet.
   bool is_solicited = false;
+  std::optional<ReflectionSpec> reflection;
+  // Only another flow's reflection sends its packets. `pps` is its rate without any rule.
+  bool is_reflected = false;
 
   // Clients retransmit unanswered SYNs. A flood that retransmits sends every SYN again after 1 s.
   bool retransmits = false;

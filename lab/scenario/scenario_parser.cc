@@ -3,6 +3,7 @@
 #include "common/files.h"
 #include "common/text.h"
 #include "lab/scenario/json_reader.h"
+#include "lab/scenario/reply_flow.h"
 #include "lab/scenario/scenario.h"
 #include "packet/packet_builder.h"
 #include "proto/incident.pb.h"
@@ -313,6 +314,20 @@ class ScenarioParser {
     read_flow_payloads(reader, flow);
     read_flow_sessions(reader, flow);
     read_flow_handshakes(reader, flow);
+    read_flow_paths(reader, flow);
+    reader.read_member("reflection", [&](JsonReader& member) { read_reflection(member, index); });
+  }
+
+  void read_reflection(JsonReader& reader, size_t request_index) {
+    FlowSpec replies =
+        read_reply_flow(reader, scenario_.flows[request_index], scenario_.flows.size());
+    read_flow_paths(reader, replies);
+    if (!flow_indexes_.emplace(replies.id, scenario_.flows.size()).second)
+      reader.fail("duplicate flow " + replies.id);
+    scenario_.flows.push_back(std::move(replies));
+  }
+
+  void read_flow_paths(JsonReader& reader, FlowSpec& flow) const {
     reader.read_array("paths",
                       [&](JsonReader& path) { read_path(path, flow.paths.emplace_back()); });
     double share_sum = 0;

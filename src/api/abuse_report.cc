@@ -12,6 +12,7 @@
 #include "common/peer_table.h"
 #include "lease/decision_service.h"
 #include "lease/lease.h"
+#include "reflection/reflected_replies.h"
 
 namespace bifrost {
 namespace {
@@ -112,6 +113,36 @@ Section describe_reported_rules(const Json& leases) {
   return section;
 }
 
+// Explains a lease on a reflection's requests, and the leases on its replies.
+Section describe_forged_requests(const Json& lease, const Json& leases) {
+  constexpr int kDnsPort = 53;
+  const int port = lease.at("destination_port");
+  std::set<std::string> reply_links;
+  for (const Json& other : leases) {
+    const bool is_dns = port == kDnsPort && other.at("vector") == "dns_response";
+    if (!other.contains("forged_source") && (is_dns || other.value("source_port", -1) == port))
+      reply_links.insert(describe_link(other));
+  }
+  const std::string_view service = get_service_name(port);
+  return {.title = fmt::format("Requests with the victim's address, on {}", describe_link(lease)),
+          .paragraph =
+              lease.at("forgery_proven")
+                  ? "The victim's digests show that its network did not send these requests, so "
+                    "the sender behind this link forges source addresses. Filter the link's "
+                    "sources (BCP 38)."
+                  : "The victim could not prove that these requests are forged. Its operator "
+                    "has ordered the limit.",
+          .properties = {
+              {"Requests", fmt::format("from {} to {}{}reflectors on UDP port {}",
+                                       lease.value("forged_source", ""), service,
+                                       service.empty() ? "" : " ", port)},
+              {"Replies",
+               fmt::format("from port {} to {}; {}", port, lease.value("forged_source", ""),
+                           reply_links.empty() ? "not limited in this network"
+                                               : fmt::format("limited here on {}",
+                                                             fmt::join(reply_links, ", ")))}}};
+}
+
 }  // namespace
 
 Json build_abuse_report(const wire::LeaseStatus& subject, const std::set<std::string>& incident_ids,
@@ -172,6 +203,8 @@ Document describe_abuse_report(const Json& report) {
                       {"Dropped packets", describe_drop_count(report)}}},
       describe_reported_rules(report.at("leases"))};
   for (const Json& lease : report.at("leases")) {
+    if (lease.contains("forged_source"))
+      document.push_back(describe_forged_requests(lease, report.at("leases")));
     if (lease.at("sample_headers").empty()) continue;
     document.push_back(describe_sample_headers(lease.at("sample_headers")));
     document.back().paragraph =

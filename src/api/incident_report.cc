@@ -5,6 +5,7 @@
 #include <set>
 
 #include "api/path_diagram.h"
+#include "api/reflection_report.h"
 #include "api/sample_header.h"
 #include "api/timeline_report.h"
 
@@ -262,7 +263,8 @@ std::string describe_evidence(const Json& resource) {
 }
 
 std::string describe_override(const Json& choice) {
-  const std::string mode = choice.at("mode");
+  const std::string mode =
+      choice.value("mode", "") + (choice.value("requests", false) ? " for the requests" : "");
   const std::string rates = describe_packet_and_bit_rate(choice, "rate");
   return rates == "-" ? mode : mode + " at " + rates;
 }
@@ -398,7 +400,7 @@ Document describe_incident(const Json& incident) {
   document.insert(document.end(),
                   {describe_boundaries(incident.at("boundaries"), members),
                    describe_limits(incident.at("limits"), members),
-describe_shared_limits(incident.value("shared_limits", Json::array()), members),
+                   describe_shared_limits(incident.value("shared_limits", Json::array()), members),
                    describe_proposals(incident.value("proposals", Json::array()), members),
                    describe_overrides(incident.at("overrides"), members),
                    {.title = "Path, from the victim upstream",
@@ -406,6 +408,7 @@ describe_shared_limits(incident.value("shared_limits", Json::array()), members),
                         draw_path_tree(incident.at("path"), make_path_labels(incident, members))},
                    describe_sample_headers(incident.at("sample_headers"))});
   add_unreached_sections(incident.at("unreached"), members, document);
+  add_reflection_sections(incident, members, document);
   return document;
 }
 

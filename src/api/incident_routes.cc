@@ -32,30 +32,32 @@ Result<const IncidentRecord*> find_changed_root(Manager& manager, const Principa
 // sender must not take the error for a refusal.
 ChangeCallback make_change_callback(Manager& manager, const ApiCall& call,
                                     std::string_view subject = {}) {
-  return [&manager, reply = call.reply, token = call.token, subject](Result<IncidentChange> result) {
-    if (!result) return reply.send_error(result.error());
-    VisibleIncident incident;
-    if (token.scope) {
-      const auto root = find_changed_root(manager, token, *result);
-      if (!root) return reply.send_error(root.error());
-      incident = IncidentReader(manager, token, false).read_incident(**root);
-    } else {
-      incident.view = std::move(result->incident);
-    }
-    reply.send([converter = IncidentConverter(manager), incident = std::move(incident),
-                change = std::move(*result), subject] {
-      const std::string& id = incident.view.id;
-      if (!subject.empty() && !change.outcome.is_confirmed())
-        return make_unconfirmed_response(fmt::format("{} of incident {}", subject, id), change.outcome);
-      Json json = converter.convert(incident);
-      json["copy_count"] = change.copy_count;
-      json["confirmed"] = change.outcome.is_confirmed();
-      json["new"] = change.is_new;
-      HttpResponse response = make_json_response(json, change.is_new ? 201 : 200);
-      if (change.is_new) response.headers["Location"] = "/v1/incidents/" + id;
-      return response;
-    });
-  };
+  return
+      [&manager, reply = call.reply, token = call.token, subject](Result<IncidentChange> result) {
+        if (!result) return reply.send_error(result.error());
+        VisibleIncident incident;
+        if (token.scope) {
+          const auto root = find_changed_root(manager, token, *result);
+          if (!root) return reply.send_error(root.error());
+          incident = IncidentReader(manager, token, false).read_incident(**root);
+        } else {
+          incident.view = std::move(result->incident);
+        }
+        reply.send([converter = IncidentConverter(manager), incident = std::move(incident),
+                    change = std::move(*result), subject] {
+          const std::string& id = incident.view.id;
+          if (!subject.empty() && !change.outcome.is_confirmed())
+            return make_unconfirmed_response(fmt::format("{} of incident {}", subject, id),
+                                             change.outcome);
+          Json json = converter.convert(incident);
+          json["copy_count"] = change.copy_count;
+          json["confirmed"] = change.outcome.is_confirmed();
+          json["new"] = change.is_new;
+          HttpResponse response = make_json_response(json, change.is_new ? 201 : 200);
+          if (change.is_new) response.headers["Location"] = "/v1/incidents/" + id;
+          return response;
+        });
+      };
 }
 
 void set_sender(const Principal& token, Alert& alert) {
@@ -87,7 +89,8 @@ Result<> close_incident(Manager& manager, const ApiCall& call) {
   BIFROST_ASSIGN(std::optional<Duration> silence, read_silence(call.query));
   // The detector protects the member's own links too.
   if (call.token.scope) {
-    if (silence > 0s) return make_error(ErrorCode::kForbidden, "a scoped token may not set silence_s");
+    if (silence > 0s)
+      return make_error(ErrorCode::kForbidden, "a scoped token may not set silence_s");
     silence.reset();
     BIFROST_ASSIGN(const IncidentRecord* root, find_visible_root(manager, call.token, call.id));
     BIFROST_TRY(check_scoped_close(manager.get_incidents().get_catalog(), *root));
@@ -128,6 +131,10 @@ Result<> check_override_target(const IncidentView& incident, const LinkOverride&
   };
   const auto is_target_entry = [&](const auto& entry) { return is_target(entry.asn(), entry); };
   const wire::IncidentFindings& findings = incident.findings;
+  for (const wire::Reflection& reflection : findings.reflections()) {
+    if (choice.selects_requests() && std::ranges::any_of(reflection.entries(), is_target_entry))
+      return {};
+  }
   for (const auto* entries : {&findings.ingress(), &findings.reentries(), &findings.boundaries(),
                               &findings.minor_entries(), &findings.undecided_entries()}) {
     if (std::ranges::any_of(*entries, is_target_entry)) return {};
@@ -200,13 +207,15 @@ class NotificationReply {
   }
 
   void add_outcome(const Result<IncidentChange>& change) {
-    const auto root = change.and_then(std::bind_front(find_changed_root, std::ref(manager_), token_));
+    const auto root =
+        change.and_then(std::bind_front(find_changed_root, std::ref(manager_), token_));
     if (root) {
       incident_ids_.insert((*root)->id);
       is_confirmed_ &= change->outcome.is_confirmed();
     } else {
       // A customer's mistake is not the member's to correct.
-      if (!token_.scope) report_ignored_alert("alertmanager", "an Alertmanager alert", root.error());
+      if (!token_.scope)
+        report_ignored_alert("alertmanager", "an Alertmanager alert", root.error());
       // Alertmanager repeats the notification only after a 5xx status, so the highest one wins.
       if (HttpResponse response = make_error_response(root.error());
           response.status > failure_.status) {
@@ -273,7 +282,8 @@ void add_incident_routes(std::vector<Route>& routes) {
                     .path = "/v1/incidents",
                     .handle = submit_alert,
                     .max_body_bytes = kMaxJsonBodyBytes,
-                    .checks_later_changes = true, .scoped_access = ScopedAccess::kByHandler});
+                    .checks_later_changes = true,
+                    .scoped_access = ScopedAccess::kByHandler});
   routes.push_back({.method = "PATCH",
                     .path = "/v1/incidents/{id}",
                     .handle = set_tolerated_rate,
@@ -285,7 +295,8 @@ void add_incident_routes(std::vector<Route>& routes) {
                     .handle = close_incident,
                     .query_names = {"silence_s"},
                     .needs_history = true,
-                    .checks_later_changes = true, .scoped_access = ScopedAccess::kIncident});
+                    .checks_later_changes = true,
+                    .scoped_access = ScopedAccess::kIncident});
   routes.push_back({.method = "POST",
                     .path = "/v1/incidents/{id}/overrides",
                     .handle = set_link_override,
@@ -301,7 +312,8 @@ void add_incident_routes(std::vector<Route>& routes) {
                     .path = "/v1/webhooks/alertmanager",
                     .handle = handle_alertmanager_notification,
                     .max_body_bytes = 4 * kMaxJsonBodyBytes,
-                    .checks_later_changes = true, .scoped_access = ScopedAccess::kByHandler});
+                    .checks_later_changes = true,
+                    .scoped_access = ScopedAccess::kByHandler});
 }
 
 }  // namespace bifrost

@@ -44,8 +44,8 @@ Result<std::optional<BitRate>> read_bit_rate(const Json& field) {
 
 Result<wire::IncidentEvent::LinkOverride> parse_override_request(std::string_view body) {
   BIFROST_ASSIGN(Json object, parse_json_object(body));
-  BIFROST_TRY(
-      reject_unknown_fields(object, {"asn", "link", "direction", "mode", "rate_pps", "rate_bps"}));
+  BIFROST_TRY(reject_unknown_fields(
+      object, {"asn", "link", "direction", "mode", "rate_pps", "rate_bps", "requests"}));
   if (Json& asn = object["asn"]; asn.is_number_integer()) asn = asn.dump();
   BIFROST_ASSIGN(const auto asn, read_text_field(object, "asn", parse_asn));
   BIFROST_ASSIGN(const auto link, read_text_field(object, "link", parse_link_name));
@@ -60,6 +60,11 @@ Result<wire::IncidentEvent::LinkOverride> parse_override_request(std::string_vie
   choice.set_link(*link);
   choice.set_direction(direction.value_or(wire::DIRECTION_IN));
   choice.set_mode(*mode);
+  const Json& requests = object["requests"];
+  if (!requests.is_null() && !requests.is_boolean())
+    return make_input_error("requests must be true or false");
+  choice.set_selects_requests(requests == true);
+  if (choice.selects_requests() && bit_rate) return make_input_error("requests excludes rate_bps");
   if (!rate && !bit_rate) return choice;
   if (*mode != choice.MODE_ORDERED && *mode != choice.MODE_PINNED) {
     return make_input_error("{} needs the mode ordered or pinned", rate ? "rate_pps" : "rate_bps");
@@ -78,6 +83,7 @@ Json convert_override(const wire::IncidentEvent::LinkOverride& choice) {
                {"mode", mode < kOverrideModeNames.size() ? kOverrideModeNames[mode] : "unknown"},
                {"rate_pps", choice.has_rate_pps() ? Json(choice.rate_pps()) : Json()}};
   if (choice.has_rate_bps()) json["rate_bps"] = choice.rate_bps();
+  if (choice.selects_requests()) json["requests"] = true;
   return json;
 }
 

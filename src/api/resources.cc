@@ -3,6 +3,7 @@
 #include <set>
 
 #include "api/override_request.h"
+#include "api/reflection_resources.h"
 #include "api/sample_header.h"
 #include "api/verdict_text.h"
 #include "common/peer_table.h"
@@ -59,41 +60,12 @@ Json convert_filter(const TrafficFilter& filter) {
   return json;
 }
 
-// An order that was refused as invalid may have no valid filter.
-Json convert_wire_filter(const wire::TrafficFilter& message) {
-  const Result<TrafficFilter> filter = from_wire(message);
-  return filter ? convert_filter(*filter)
-                : Json{{"destination", nullptr}, {"vector", nullptr}, {"match", nullptr}};
-}
-
-// Another member may have written the description.
-Json convert_peer(const wire::Peer& peer) {
-  Json json = Json::object();
-  if (peer.asn() != 0) json["asn"] = peer.asn();
-  if (peer.mac() != 0) json["mac"] = format_mac_address(decode_mac_address(peer.mac()));
-  if (!peer.description().empty())
-    json["description"] = sanitize_peer_description(peer.description());
-  return json;
-}
-
 Json convert_entries(const IncidentView& incident,
                      const google::protobuf::RepeatedPtrField<Findings::Entry>& entries,
                      wire::Verdict implied_verdict) {
   return convert_all(entries, [&](const Findings::Entry& entry) {
     return convert_entry(incident, entry, implied_verdict);
   });
-}
-
-Json convert_path_link(const Findings::PathLink& link) {
-  Json json = {{"asn", link.asn()},
-               {"link", link.link()},
-               {"direction", to_string(link.direction())},
-               {"kind", to_string(link.kind())},
-               {"match_count", link.match_count()},
-               {"false_match_bound", link.false_match_bound()},
-               {"offered_pps", link.offered_pps()}};
-  if (link.peer_asn() != 0) json["peer_asn"] = link.peer_asn();
-  return json;
 }
 
 Json convert_limit(const Findings::Lease& limit) {
@@ -128,12 +100,18 @@ Json convert_rate_point(const RatePoint& point) {
 
 Json list_mentioned_members(const Json& incident, const Roster& roster) {
   std::set<uint32_t> asns = {incident.at("asn").get<uint32_t>()};
-  for (const char* list : {"ingress", "reentries", "boundaries", "minor", "undecided", "overrides",
-                           "limits", "path", "unreached"}) {
-    for (const Json& element : incident.at(list)) {
+  const auto add_members = [&](const Json& list) {
+    for (const Json& element : list) {
       for (const char* field : {"asn", "peer_asn", "boundary_asn"})
         asns.insert(element.value(field, 0U));
     }
+  };
+  for (const char* list : {"ingress", "reentries", "boundaries", "minor", "undecided", "overrides",
+                           "limits", "path", "unreached"}) {
+    add_members(incident.at(list));
+  }
+  for (const Json& reflection : incident.at("reflections")) {
+    for (const char* list : {"entries", "path", "unreached"}) add_members(reflection.at(list));
   }
   Json members = Json::array();
   for (const uint32_t asn : asns) {
@@ -190,6 +168,23 @@ std::string get_audited_action(const wire::LeaseEvent& event) {
 
 }  // namespace
 
+// An order that was refused as invalid may have no valid filter.
+Json convert_wire_filter(const wire::TrafficFilter& message) {
+  const Result<TrafficFilter> filter = from_wire(message);
+  return filter ? convert_filter(*filter)
+                : Json{{"destination", nullptr}, {"vector", nullptr}, {"match", nullptr}};
+}
+
+// Another member may have written the description.
+Json convert_peer(const wire::Peer& peer) {
+  Json json = Json::object();
+  if (peer.asn() != 0) json["asn"] = peer.asn();
+  if (peer.mac() != 0) json["mac"] = format_mac_address(decode_mac_address(peer.mac()));
+  if (!peer.description().empty())
+    json["description"] = sanitize_peer_description(peer.description());
+  return json;
+}
+
 Json convert_rule(const wire::Limit& limit) {
   Json json = convert_wire_filter(limit.filter());
   json["link"] = limit.link();
@@ -201,6 +196,18 @@ Json convert_rule(const wire::Limit& limit) {
     json["classes"] = {{"verified_pps", limit.classes().verified_pps()},
                        {"retransmitted_pps", limit.classes().retransmitted_pps()}};
   }
+  return json;
+}
+
+Json convert_path_link(const Findings::PathLink& link) {
+  Json json = {{"asn", link.asn()},
+               {"link", link.link()},
+               {"direction", to_string(link.direction())},
+               {"kind", to_string(link.kind())},
+               {"match_count", link.match_count()},
+               {"false_match_bound", link.false_match_bound()},
+               {"offered_pps", link.offered_pps()}};
+  if (link.peer_asn() != 0) json["peer_asn"] = link.peer_asn();
   return json;
 }
 
@@ -313,6 +320,7 @@ Json convert_incident_summary(const IncidentView& incident) {
         cause != wire::OVERLOAD_CAUSE_NONE)
       json["overload"] = {{"cause", to_string(cause)}, {"explanation", explain_overload(cause)}};
   }
+  json["reflections"] = convert_reflections(incident, false);
   json["unreached"] = incident.unreached;
   return json;
 }
@@ -323,6 +331,7 @@ Json convert_incident(const IncidentView& incident, const Roster& roster, Asn lo
   json["minor"] =
       convert_entries(incident, incident.findings.minor_entries(), wire::VERDICT_UNDECIDED);
   json["path"] = convert_all(incident.findings.path(), convert_path_link);
+  json["reflections"] = convert_reflections(incident, true);
   json["rate_history"] = convert_all(incident.rate_history, convert_rate_point);
   json["sample_headers"] = convert_sample_headers(incident.findings.sample_inputs());
   json["capacity_pps"] = to_pps_json(incident.capacity);
@@ -354,6 +363,10 @@ Json convert_lease(const wire::LeaseStatus& lease) {
     json["would_drop_packet_count"] = lease.would_drop_packet_count();
   }
   if (!lease.peers().empty()) json["peers"] = convert_all(lease.peers(), convert_peer);
+  if (const auto source = from_wire(lease.limit().filter().source())) {
+    json["forged_source"] = to_string(*source);
+    json["forgery_proven"] = lease.limit().is_forgery_proven();
+  }
   if (lease.covers_whole_port()) json["covers_whole_port"] = true;
   for (const std::string& link : lease.other_affected_links()) {
     json["other_affected_links"].push_back(link);

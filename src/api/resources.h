@@ -19,6 +19,9 @@ Json convert_entry(const IncidentView& incident, const wire::IncidentFindings::E
 Json convert_proposal(const IncidentView& incident,
                       const wire::IncidentFindings::Proposal& proposal);
 Json convert_rule(const wire::Limit& limit);
+Json convert_wire_filter(const wire::TrafficFilter& message);
+Json convert_peer(const wire::Peer& peer);
+Json convert_path_link(const wire::IncidentFindings::PathLink& link);
 Json convert_lease(const wire::LeaseStatus& lease);
 Json convert_audit_record(const wire::Event& event);
 Json convert_prefixes(const std::vector<Prefix>& prefixes);

@@ -41,8 +41,8 @@ struct ApiCall {
   std::string body;
   Principal token;
   ApiReply reply;
-  std::optional<TimePoint> arrival_time;  // See HttpRequest.
-  std::string if_match;                   // See api/versions.h.
+  std::optional<TimePoint> arrival_time;               // See HttpRequest.
+  std::string if_match;                                // See api/versions.h.
   std::shared_ptr<const Authenticator> authenticator;  // These two are for a sign-in.
   const Signer* signer = nullptr;
 
@@ -100,6 +100,7 @@ void add_incident_list_route(std::vector<Route>& routes);
 void add_incident_routes(std::vector<Route>& routes);
 void add_lease_routes(std::vector<Route>& routes);
 void add_session_routes(std::vector<Route>& routes);
+void add_spoofing_routes(std::vector<Route>& routes);
 void add_status_routes(std::vector<Route>& routes);
 void add_trace_routes(std::vector<Route>& routes);
 

@@ -8,6 +8,7 @@ std::vector<Route> list_routes() {
   add_diagnostic_routes(routes);
   add_incident_routes(routes);
   add_lease_routes(routes);
+  add_spoofing_routes(routes);
   add_audit_routes(routes);
   add_session_routes(routes);
   add_status_routes(routes);

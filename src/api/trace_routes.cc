@@ -17,9 +17,13 @@ Result<> trace_capture(Manager& manager, const ApiCall& call) {
                  call.get_choice("recursion", {"complete", "follow_matches"}));
   const wire::Recursion recursion =
       recursion_name == "complete" ? wire::RECURSION_COMPLETE : wire::RECURSION_FOLLOW_MATCHES;
+  TraceOptions options{time, recursion};
+  if (const auto source = call.query.find("source"); source != call.query.end()) {
+    BIFROST_ASSIGN(options.source, parse_prefix(source->second));
+  }
   trace_capture_with_time_check(
-      manager.get_traces(), manager.get_transport().get_local_node().asn, call.body,
-      {time, recursion}, [reply = call.reply, time](Result<TraceResult> result) {
+      manager.get_traces(), manager.get_transport().get_local_node().asn, call.body, options,
+      [reply = call.reply, time](Result<TraceResult> result) {
         if (result && result->ignores_timestamps) {
           result->hint =
               "This member saw the packets at other times than their timestamps, so the whole "
@@ -40,7 +44,7 @@ void add_trace_routes(std::vector<Route>& routes) {
   routes.push_back({.method = "POST",
                     .path = "/v1/traces",
                     .handle = trace_capture,
-                    .query_names = {"time", "recursion"},
+                    .query_names = {"time", "recursion", "source"},
                     .max_body_bytes = kMaxCaptureBytes,
                     .is_bulk = true});
 }

@@ -13,6 +13,7 @@ struct OperatorArguments {
   std::string id;
   std::string file;
   std::string trace_time = "auto";
+  std::string trace_source;
   std::string report_format;  // Empty: the command's default.
   Json body = Json::object();
   QueryParameters query;
@@ -53,7 +54,8 @@ CLI::Validator make_choice_validator(std::vector<std::string> choices);
 ApiCommand make_request_command(const OperatorArgumentsPointer& arguments, const char* method,
                                 const char* path, Describer describe);
 // Adds a command that prints the response in one of `formats`, by default the first.
-CLI::App& add_report_command(CLI::App& group, const std::string& name, const std::string& description,
+CLI::App& add_report_command(CLI::App& group, const std::string& name,
+                             const std::string& description,
                              const OperatorArgumentsPointer& arguments, const char* path,
                              const std::vector<std::string>& formats);
 

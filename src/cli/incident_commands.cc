@@ -19,7 +19,9 @@ Document describe_incident_with_warning(const Json& incident) {
 Document describe_alert_outcome(const Json& incident) {
   const std::string id = incident.at("id");
   const std::string note =
-      incident.at("new") ? "" : incident.value("shared", false) ? " It is part of a wider incident."
+      incident.at("new") ? ""
+      : incident.value("shared", false)
+          ? " It is part of a wider incident."
           : fmt::format(" The alert was merged into it; its tolerated rate is now {}.",
                         describe_rate(incident.at("tolerated_pps")));
   const char* warning = incident.value("confirmed", true)
@@ -64,7 +66,8 @@ Result<CommandOutput> submit_note(const OperatorArgumentsPointer& arguments, Api
   if (arguments->body["text"] == "-") {
     BIFROST_ASSIGN(arguments->body["text"], read_file("/dev/stdin", kMaxJsonBodyBytes));
   }
-  return make_request_command(arguments, "POST", "/v1/incidents/{id}/notes", describe_added_note)(client);
+  return make_request_command(arguments, "POST", "/v1/incidents/{id}/notes",
+                              describe_added_note)(client);
 }
 
 void add_history_commands(CLI::App& group, const OperatorArgumentsPointer& arguments) {
@@ -79,7 +82,8 @@ void add_history_commands(CLI::App& group, const OperatorArgumentsPointer& argum
   for (CLI::App* command : {&timeline, &note, &export_command})
     command->add_option("id", arguments->id, "Incident identifier")->required();
   add_watch_options(timeline, arguments->common);
-  add_body_option<std::string>(note, "text", "text", "The note, or - for standard input", *arguments)
+  add_body_option<std::string>(note, "text", "text", "The note, or - for standard input",
+                               *arguments)
       ->required();
   note.add_flag_callback(
       "--public", [arguments] { arguments->body["public"] = true; },
@@ -92,7 +96,8 @@ void add_list_options(CLI::App& list, OperatorArguments& arguments) {
   add_query_option(list, "destination", "Only incidents whose prefix overlaps this one", arguments)
       ->type_name("PREFIX");
   add_time_options(list, arguments);
-  add_query_option(list, "limit", "Number of closed incidents; default 200, at most 1000", arguments)
+  add_query_option(list, "limit", "Number of closed incidents; default 200, at most 1000",
+                   arguments)
       ->type_name("COUNT");
   add_query_option(list, "before", "Continue an earlier listing", arguments)->type_name("CURSOR");
 }
@@ -142,8 +147,9 @@ void add_incident_commands(CLI::App& app, const OperatorArgumentsPointer& argume
   CLI::App& close =
       add_api_command(group, "close", "Close an incident and withdraw its limits", arguments,
                       make_request_command(arguments, "DELETE", path, describe_closure));
-  CLI::App& report = add_report_command(group, "report", "Print a report to send to a peer", arguments,
-                                        "/v1/incidents/{id}/report", {"markdown", "json", "dot"});
+  CLI::App& report =
+      add_report_command(group, "report", "Print a report to send to a peer", arguments,
+                         "/v1/incidents/{id}/report", {"markdown", "json", "dot"});
 
   for (CLI::App* command : {&show, &update, &close, &report}) {
     command->add_option("id", arguments->id, "Incident identifier")->required();
@@ -189,6 +195,9 @@ void add_limit_commands(CLI::App& app, const OperatorArgumentsPointer& arguments
     add_body_option<std::string>(command, "--direction", "direction",
                                  "Default: in; out for an entry whose link is unknown", *arguments)
         ->transform(make_choice_validator({"in", "out"}));
+    command.add_flag_callback(
+        "--requests", [arguments] { arguments->body["requests"] = true; },
+        "Apply to a reflection's requests from the victim's address");
     if (has_rate) {
       add_body_option<double>(command, "--rate-pps", "rate_pps", "Default: computed", *arguments);
       add_body_option<double>(command, "--rate-bps", "rate_bps", "The same in bit/s", *arguments);

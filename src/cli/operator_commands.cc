@@ -1,5 +1,6 @@
 #include "cli/operator_commands.h"
 
+#include "api/reflection_report.h"
 #include "cli/api_commands.h"
 #include "cli/doctor.h"
 #include "cli/incident_commands.h"
@@ -22,7 +23,7 @@ void add_trace_command(CLI::App& app, const OperatorArgumentsPointer& arguments)
   CLI::App& trace = add_api_command(
       app, "trace", "Show the links that carried a capture's packets; places no limit", arguments,
       [arguments](ApiClient& client) {
-        return trace_file(client, arguments->file, arguments->trace_time);
+        return trace_file(client, arguments->file, arguments->trace_time, arguments->trace_source);
       });
   trace.add_option("file", arguments->file, "A pcap or pcapng file, or - for standard input")
       ->type_name("FILE")
@@ -32,6 +33,23 @@ void add_trace_command(CLI::App& app, const OperatorArgumentsPointer& arguments)
                   "Search at the capture's timestamps, in the whole retention window, or both")
       ->transform(make_choice_validator({"capture", "any", "auto"}))
       ->capture_default_str();
+  trace.add_option("--source", arguments->trace_source, "Trace the packets from this own prefix")
+      ->type_name("PREFIX");
+}
+
+void add_spoofing_commands(CLI::App& app, const OperatorArgumentsPointer& arguments) {
+  CLI::App& group =
+      *app.add_subcommand("spoofing", "Find forged source addresses")->require_subcommand(1);
+  add_api_command(group, "list", "List this member's links with proven spoofing", arguments,
+                  make_request_command(arguments, "GET", "/v1/spoofing", describe_spoofing_links));
+  CLI::App& trace = add_api_command(
+      group, "trace", "Sample and trace the UDP packets from an own source; places no limit",
+      arguments,
+      make_request_command(arguments, "POST", "/v1/source-traces", describe_source_trace));
+  add_body_option<std::string>(trace, "source", "source", "An own address or prefix", *arguments)
+      ->required();
+  add_body_option<uint16_t>(trace, "port", "destination_port", "The destination port", *arguments)
+      ->required();
 }
 
 void add_lease_commands(CLI::App& app, const OperatorArgumentsPointer& arguments) {
@@ -68,8 +86,9 @@ void add_lease_commands(CLI::App& app, const OperatorArgumentsPointer& arguments
       throw CLI::RequiredError("a lease identifier or --all");
   });
 
-  add_report_command(group, "report", "Print the rules, drops and sample headers of a lease's incident",
-                     arguments, "/v1/leases/{id}/report", {"markdown", "json"})
+  add_report_command(group, "report",
+                     "Print the rules, drops and sample headers of a lease's incident", arguments,
+                     "/v1/leases/{id}/report", {"markdown", "json"})
       .add_option("id", arguments->id, "Lease identifier")
       ->required();
 }
@@ -103,7 +122,8 @@ void add_session_commands(CLI::App& app, const OperatorArgumentsPointer& argumen
     const char* path = arguments->query.contains("name") ? "/v1/sessions" : "/v1/session";
     return make_request_command(arguments, "DELETE", path, describe_sign_out)(client);
   };
-  add_api_command(app, "sign-out", "End your own sessions, or another person's", arguments, sign_out)
+  add_api_command(app, "sign-out", "End your own sessions, or another person's", arguments,
+                  sign_out)
       .add_option_function<std::string>(
           "name", [arguments](const std::string& name) { arguments->query["name"] = name; },
           "As in the audit log: oidc:alice@example.net");
@@ -128,6 +148,7 @@ void add_operator_commands(CLI::App& app) {
   add_incident_commands(app, arguments);
   add_limit_commands(app, arguments);
   add_lease_commands(app, arguments);
+  add_spoofing_commands(app, arguments);
   add_status_commands(app, arguments);
   add_session_commands(app, arguments);
   add_doctor_command(app, arguments);

@@ -109,12 +109,19 @@ void mark_expired_packets(const CaptureIndex& capture, const Json& members,
   trace["complete"] = false;
 }
 
-Result<Json> request_trace(ApiClient& client, const std::string& capture, bool is_any_time) {
-  return client.fetch_json({"POST", is_any_time ? "/v1/traces?time=any" : "/v1/traces", capture});
+struct TraceUpload {
+  std::string capture;
+  std::optional<Prefix> source;
+};
+
+Result<Json> request_trace(ApiClient& client, const TraceUpload& upload, bool is_any_time) {
+  std::string target = is_any_time ? "/v1/traces?time=any" : "/v1/traces";
+  if (upload.source) target += fmt::format("{}source={}", is_any_time ? '&' : '?', *upload.source);
+  return client.fetch_json({"POST", target, upload.capture});
 }
 
 // Returns the result of --time any if it finds packets that `trace` missed, and otherwise `trace`.
-Result<Json> widen_trace(ApiClient& client, const std::string& capture, const CaptureIndex& index,
+Result<Json> widen_trace(ApiClient& client, const TraceUpload& upload, const CaptureIndex& index,
                          const Json& members, Json trace) {
   const PacketCounts counts = count_packets(trace, find_path(trace, index));
   const bool has_missing_packets = counts.found < trace.at("packets").size() ||
@@ -122,7 +129,7 @@ Result<Json> widen_trace(ApiClient& client, const std::string& capture, const Ca
   const bool has_wrong_times = trace.value("timestamps_ignored", false);
   if (!has_missing_packets && !has_wrong_times) return trace;
 
-  BIFROST_ASSIGN(Json wider_trace, request_trace(client, capture, true));
+  BIFROST_ASSIGN(Json wider_trace, request_trace(client, upload, true));
   if (!has_wrong_times &&
       !has_significant_gain(trace, wider_trace, count_packet_copies(wider_trace, index))) {
     return trace;
@@ -136,10 +143,10 @@ Result<Json> widen_trace(ApiClient& client, const std::string& capture, const Ca
 
 // Returns the retention start for `wider_trace`, the result of --time any. The capture's clock
 // counts as correct unless a trace at its timestamps misses packets of `wider_trace`.
-Result<WallTime> fetch_retention_start(ApiClient& client, const std::string& capture,
+Result<WallTime> fetch_retention_start(ApiClient& client, const TraceUpload& upload,
                                        const CaptureIndex& index, const Json& wider_trace) {
   if (const std::optional<WallTime> start = find_retention_start(wider_trace, index)) {
-    BIFROST_ASSIGN(const Json trace, request_trace(client, capture, false));
+    BIFROST_ASSIGN(const Json trace, request_trace(client, upload, false));
     if (trace.value("timestamps_ignored", false) ||
         has_significant_gain(trace, wider_trace, count_packet_copies(wider_trace, index))) {
       return *start;
@@ -181,7 +188,7 @@ std::string get_hint(const Json& trace, const PacketCounts& counts) {
   }
   if (counts.skipped_by_reason.contains("foreign_destination")) {
     return "Hint: a member can trace only packets addressed to its own prefixes, which \"bifrost "
-           "status\" lists.";
+           "status\" lists, or with --source those from one of them.";
   }
   return "";
 }
@@ -214,19 +221,22 @@ Document describe_trace(const Json& trace, const TracePath& path, const MemberDi
 }  // namespace
 
 Result<CommandOutput> trace_file(ApiClient& client, const std::string& file,
-                                 const std::string& time) {
-  BIFROST_ASSIGN(const std::string capture,
-                 read_file(file == "-" ? "/dev/stdin" : file, kMaxCaptureBytes));
-  BIFROST_ASSIGN(Json trace, request_trace(client, capture, time == "any"));
-  BIFROST_ASSIGN(const CaptureIndex index, index_capture(capture));
+                                 const std::string& time, const std::string& source) {
+  TraceUpload upload;
+  if (!source.empty()) {
+    BIFROST_ASSIGN(upload.source, parse_prefix(source));
+  }
+  BIFROST_ASSIGN(upload.capture, read_file(file == "-" ? "/dev/stdin" : file, kMaxCaptureBytes));
+  BIFROST_ASSIGN(Json trace, request_trace(client, upload, time == "any"));
+  BIFROST_ASSIGN(const CaptureIndex index, index_capture(upload.capture));
   BIFROST_ASSIGN(const Json roster, client.fetch_json({"GET", "/v1/members"}));
   const Json& members = roster.at("members");
   if (time == "auto") {
-    BIFROST_ASSIGN(trace, widen_trace(client, capture, index, members, std::move(trace)));
+    BIFROST_ASSIGN(trace, widen_trace(client, upload, index, members, std::move(trace)));
   }
   const auto is_unmatched = [](const Json& packet) { return packet.at("matches").empty(); };
   if (time == "any" && std::ranges::any_of(trace.at("packets"), is_unmatched)) {
-    BIFROST_ASSIGN(const WallTime start, fetch_retention_start(client, capture, index, trace));
+    BIFROST_ASSIGN(const WallTime start, fetch_retention_start(client, upload, index, trace));
     mark_expired_packets(index, members, start, trace);
   }
   std::string text =

@@ -14,11 +14,13 @@ class TokenBucket {
   TokenBucket(double burst, double initial_tokens, TimePoint start_time)
       : burst_(burst), tokens_(initial_tokens), refill_time_(start_time) {}
 
-  bool take_token(double rate_per_s, TimePoint now) {
+  bool take_token(double rate_per_s, TimePoint now) { return take_tokens(1, rate_per_s, now); }
+  // Takes all of them or none.
+  bool take_tokens(double count, double rate_per_s, TimePoint now) {
     tokens_ = std::min(burst_, tokens_ + rate_per_s * to_seconds(now - refill_time_));
     refill_time_ = now;
-    if (tokens_ < 1) return false;
-    --tokens_;
+    if (tokens_ < count) return false;
+    tokens_ -= count;
     return true;
   }
 

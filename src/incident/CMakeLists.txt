@@ -2,7 +2,7 @@ add_subdirectory(sampling)
 add_subdirectory(planning)
 add_subdirectory(scheduling)
 add_subdirectory(leasing)
-bifrost_add_module(incident bifrost_leasing bifrost_scheduling)
+bifrost_add_module(incident bifrost_leasing bifrost_reflection bifrost_scheduling)
 
 file(GLOB findings_sources CONFIGURE_DEPENDS findings/*.cc)
 target_sources(bifrost_incident PRIVATE ${findings_sources})

@@ -57,6 +57,7 @@ void IncidentDriver::inherit_findings(const wire::IncidentFindings& findings,
   scheduler_.record_plan(record_.has_named_entry(), true);
   for (const auto& lease : findings.limits()) lease_controller_.inherit_lease(lease, report_time);
   redirects_.inherit_findings(findings, report_time);
+  reflections_.inherit_findings(findings, report_time);
   rounds_.inherit_state(findings, std::move(unreached));
   victim_.offered_pps = findings.delivered_pps();
   if (findings.is_pulsed()) first_pause_time_ = TimePoint::min();
@@ -77,6 +78,7 @@ void IncidentDriver::update_settings(IncidentSettings settings) {
   settings_ = std::move(settings);
   lease_controller_.apply_settings(settings_);
   redirects_.apply_settings();
+  reflections_.apply_settings();
   capacity_.packet_rate = settings_.capacity;
   capacity_.line_rate = settings_.link_capacity;
   if (!has_new_scope) return;
@@ -275,6 +277,7 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
   if (const Member* member = environment_.roster.get()->find_member(environment_.local_asn)) {
     profile_.normal.internal_prefixes = member->prefixes;
   }
+  if (&stream != &streams_.history) reflections_.record_samples(samples, profile_.normal);
   const EarlierFlood earlier_flood =
       enclosing_rules_.may_hide_signature()
           ? EarlierFlood::kMayLast

@@ -17,6 +17,7 @@
 #include "incident/sampling/header_confirmer.h"
 #include "incident/scheduling/round_scheduler.h"
 #include "incident/scheduling/signature_memory.h"
+#include "reflection/reflection_controller.h"
 
 namespace bifrost {
 
@@ -123,6 +124,11 @@ class IncidentDriver {
   CountSubscriptions subscriptions_{loop_, environment_.count_receiver, environment_.local_asn,
                                     std::bind_front(&IncidentDriver::handle_pushed_counts, this)};
   RedirectController redirects_;
+  ReflectionController reflections_{
+      environment_,
+      settings_,
+      {[this] { return callbacks_.is_suspended(); }, [this] { return callbacks_.may_lack_close(); },
+       [this] { callbacks_.on_findings(); }}};
   AggregateScope aggregate_scope_{settings_, counts_, leases_};
   EnclosingRules enclosing_rules_{settings_, counts_, leases_};
   EntryRecord record_;

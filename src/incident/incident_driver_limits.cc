@@ -54,6 +54,7 @@ wire::IncidentFindings IncidentDriver::get_findings() const {
   }
   findings.set_is_pulsed(first_pause_time_ == TimePoint::min() || flood_time_ > first_pause_time_);
   findings.set_is_flooded(std::max(flood_time_, verdict_time_) > now - kEvidenceWindow);
+  reflections_.add_to_findings(findings);
   if (profile_.saturation_pps) findings.set_saturation_pps(*profile_.saturation_pps);
   for (const auto& [vector, service] : capacity_.services) {
     if (service.is_saturated)
@@ -97,6 +98,7 @@ void IncidentDriver::handle_order_outcome() {
 
 void IncidentDriver::record_reports(const RoundOutcome& outcome) {
   redirects_.record_reports(outcome);
+  reflections_.record_reports(outcome);
   for (const auto& [asn, report] : outcome.reports) {
     // A member that a survey has excluded sends an empty one.
     if (report.ByteSizeLong() > 0) lease_controller_.record_report(asn, report, outcome.query_time);
@@ -178,6 +180,7 @@ bool IncidentDriver::reconcile_limits(const SampleStream* logged_stream) {
     first_pause_time_ = std::min(first_pause_time_, now);
   }
   verdict_time_ = std::max(verdict_time_, plan.flood_time);
+  reflections_.record_limits(plan.limits, plan.flood_time);
   redirects_.update_plan(input, plan);
   if (plan.overload.cause != overload_.cause && plan.overload.cause != wire::OVERLOAD_CAUSE_NONE) {
     spdlog::info("incident {}: the victim is at its capacity: {}", settings_.id,

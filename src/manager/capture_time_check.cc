@@ -63,7 +63,9 @@ bool has_matched_majority(const TraceResult& result) {
 
 void trace_capture_with_time_check(TraceService& service, Asn local_asn, std::string_view capture,
                                    TraceOptions options, TraceService::Callback on_done) {
-  if (options.time != TraceTime::kCaptureTime || capture.size() > kMaxRetriedCaptureBytes) {
+  // This member need not have seen the packets of its own sources.
+  if (options.time != TraceTime::kCaptureTime || options.source ||
+      capture.size() > kMaxRetriedCaptureBytes) {
     return service.trace_capture(capture, options, std::move(on_done));
   }
   const auto copy = std::make_shared<const std::string>(capture);

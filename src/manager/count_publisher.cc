@@ -50,7 +50,8 @@ CountPublisher::CountPublisher(EventLoop& loop, Transport& transport, Requester&
 bool CountPublisher::may_subscribe(const IncomingRequest& request) const {
   const wire::Query& query = request.request->query();
   if (!query.has_watch() || !query.samples().ages_ms().empty() || query.is_survey() ||
-      query.subscription().id() == 0 || !validate_name(query.subscription().subscriber())) {
+      query.has_source() || query.subscription().id() == 0 ||
+      !validate_name(query.subscription().subscriber())) {
     return false;
   }
   const auto count = origin_counts_.find(request.origin);

@@ -50,8 +50,10 @@ Manager::Manager(const ManagerEnvironment& environment, std::vector<Link> links,
                    return !enforcers.empty() &&
                           std::ranges::all_of(enforcers, &EnforcerView::is_connected);
                  }) {
-  delegation_.set_handler(wire::Request::kQuery, std::bind_front(&Manager::handle_query, this));
-  delegation_.set_handler(wire::Request::kOrder, std::bind_front(&Manager::handle_order, this));
+  delegation_.set_handler(wire::Request::kQuery,
+                          sources_.wrap_handler(std::bind_front(&Manager::handle_query, this)));
+  delegation_.set_handler(wire::Request::kOrder,
+                          sources_.wrap_handler(std::bind_front(&Manager::handle_order, this)));
   delegation_.get_surveys().set_handler(
       std::bind_front(&QueryResponder::handle_surveys, &responder_));
   orders_.set_report_handler(std::bind_front(&CountPublisher::handle_lease_change, &publisher_));

@@ -14,6 +14,7 @@
 #include "manager/probe_pool.h"
 #include "manager/query_responder.h"
 #include "manager/trace_service.h"
+#include "reflection/source_responder.h"
 #include "store/register_replica.h"
 #include "store/replicated_log.h"
 #include "trace/delegation_service.h"
@@ -53,6 +54,10 @@ class Manager {
   const CaptureClock& get_capture_clock() const { return capture_clock_; }
   TraceService& get_traces() { return traces_; }
   IncidentService& get_incidents() { return incidents_; }
+  DriverEnvironment get_driver_environment() {
+    return {get_loop(), environment_.roster, requester_, probes_,
+            get_transport().get_local_node().asn};
+  }
 
  private:
   void handle_query(const IncomingRequest& request, ReplyFunction reply);
@@ -74,6 +79,10 @@ class Manager {
   CountPublisher publisher_{environment_.loop, environment_.transport, requester_, probes_,
                             responder_};
   LinkSampler link_sampler_;
+  SourceResponder sources_{get_loop(), probes_, get_transport().get_local_node().asn,
+                           [this](Asn requester, const Prefix& source) {
+                             return orders_.build_report(requester, source).shares_samples();
+                           }};
   CaptureClock capture_clock_;
   TraceService traces_;
   IncidentService incidents_;

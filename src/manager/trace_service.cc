@@ -42,7 +42,7 @@ SearchWindow round_window_up(SearchWindow window) {
 
 // Other options ask other members, so sharing a batch would change the result.
 bool is_shareable(const TraceOptions& options) {
-  return options.recursion == wire::RECURSION_COMPLETE && !options.is_local;
+  return options.recursion == wire::RECURSION_COMPLETE && !options.is_local && !options.source;
 }
 
 tl::expected<CaptureAge, CaptureTimeError> select_age(TraceTime time,
@@ -265,6 +265,10 @@ Result<std::shared_ptr<TraceService::Trace>> TraceService::create_trace(
   const auto roster = roster_.get();
   const Member* member = roster->find_member(local_asn_);
   if (!member) return make_error(ErrorCode::kForbidden, "{} is not in the roster", local_asn_);
+  if (options.source && !roster->owns_source(local_asn_, *options.source)) {
+    return make_error(ErrorCode::kForbidden, "the roster does not let {} trace packets from {}",
+                      local_asn_, *options.source);
+  }
   auto trace = std::make_shared<Trace>(Trace{loop_.now(), loop_.wall_now()});
   trace->result.ignores_timestamps = options.time == TraceTime::kAnyUnlessExpired;
   if (is_shareable(options)) {
@@ -273,7 +277,12 @@ Result<std::shared_ptr<TraceService::Trace>> TraceService::create_trace(
   } else {
     BatchBuffer buffer;
     BIFROST_TRY(split_packets(read_packets, options, *member, trace, buffer));
-    for (const auto& batch : buffer.batches) batch->is_local = options.is_local;
+    for (const auto& batch : buffer.batches) {
+      batch->is_local = options.is_local;
+      if (!options.source) continue;
+      batch->encode_request(options.recursion);
+      *batch->request.mutable_query()->mutable_source() = to_wire(*options.source);
+    }
     enqueue_batches(std::move(buffer), options.recursion);
   }
   return trace;
@@ -293,7 +302,9 @@ Result<> TraceService::split_packets(const PacketReader& read_packets, TraceOpti
     const auto age = select_age(options.time, capture_time, readings);
     if (!input) {
       trace->result.skipped.push_back({index, get_name(input.error())});
-    } else if (!member.may_protect(input->get_destination())) {
+    } else if (options.source && !options.source->contains(input->get_source())) {
+      trace->result.skipped.push_back({index, "foreign_source"});
+    } else if (!options.source && !member.may_protect(input->get_destination())) {
       trace->result.skipped.push_back({index, "foreign_destination"});
     } else if (!age && age.error() == CaptureTimeError::kInFuture) {
       trace->result.skipped.push_back({index, "future_timestamp"});

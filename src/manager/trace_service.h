@@ -36,6 +36,8 @@ struct TraceOptions {
   TraceTime time = TraceTime::kCaptureTime;
   wire::Recursion recursion = wire::RECURSION_COMPLETE;
   bool is_local = false;  // Asks only the local member.
+  // Traces the packets from this own prefix, instead of those to the member's prefixes.
+  std::optional<Prefix> source;
 };
 
 class TraceService {

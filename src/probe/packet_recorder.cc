@@ -36,8 +36,10 @@ void PacketRecorder::sample_packets(const PacketBatch& batch, Recording& recordi
   if (recording.unassigned_lost_count > 0) assign_lost_packets(recording);
   if (recording.peer_recorder) recording.peer_recorder->add_packets(batch);
   recording.silence_tracker.add_packets(batch.packet_count, now);
-  if (!recording.sample_ring.is_sampling() && !recording.handshake_recorder.is_recording()) return;
   const auto max_read_delay_ms = uint32_t(to_milliseconds(now - get_drained_through()) + 1);
+  if (recording.source_recorder)
+    recording.source_recorder->add_packets(batch, now, max_read_delay_ms);
+  if (!recording.sample_ring.is_sampling() && !recording.handshake_recorder.is_recording()) return;
   const PacketColumns columns(batch);
   if (recording.sample_ring.is_sampling()) {
     recording.sample_ring.add_packets(batch, columns, now, max_read_delay_ms);

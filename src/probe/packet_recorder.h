@@ -18,6 +18,7 @@
 #include "probe/rate_sample.h"
 #include "probe/sample_ring.h"
 #include "probe/silence_tracker.h"
+#include "probe/source_recorder.h"
 
 namespace bifrost {
 
@@ -34,7 +35,8 @@ struct Recording {
   uint64_t surge_packet_count = UINT64_MAX;  // Reaching it reports a surge, once.
   double unassigned_lost_count = 0;          // Waits for enough packets to stand for it.
   TimePoint loss_time;
-  std::unique_ptr<PeerRecorder> peer_recorder;  // Only inbound on an IXP port.
+  std::unique_ptr<PeerRecorder> peer_recorder;      // Only inbound on an IXP port.
+  std::unique_ptr<SourceRecorder> source_recorder;  // Only while a source-keyed filter is watched.
 };
 
 struct InputProgress {

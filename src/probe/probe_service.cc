@@ -24,6 +24,11 @@ Result<> validate_direction(int direction) {
   return make_input_error("direction {} is invalid", direction);
 }
 
+// A watch has only source-keyed filters, or none.
+bool has_source_filters(std::span<const TrafficFilter> filters) {
+  return !filters.empty() && is_source_keyed(filters.front());
+}
+
 // Returns the share of [start, end] that no gap overlaps.
 double get_covered_fraction(std::vector<CoverageGap> gaps, TimePoint start, TimePoint end) {
   std::ranges::sort(gaps, {}, &CoverageGap::start);
@@ -53,7 +58,7 @@ ProbeService::ProbeService(EventLoop& loop, Transport& transport, DigestStore& s
       monitor_(loop, store, recorders_, options.rate_file_system),
       sampler_(loop, store, recorders_, options.sample_history, options.max_mirror_delay),
       profiles_(loop, monitor_.get_ceilings(), sampler_, options.rate_file_system),
-      sample_responder_(monitor_, sampler_, profiles_, options.max_mirror_delay),
+      sample_responder_(monitor_, source_monitor_, sampler_, profiles_, options.max_mirror_delay),
       learns_profiles_(options.sample_history > 0s),
       prefix_file_(loop, options.rate_file_system, kPrefixFormat),
       // The random phase staggers the syncs of probes that share a disk.
@@ -187,7 +192,8 @@ Result<> ProbeService::handle_lookup(const NodeId& manager, wire::LookupRequest&
   std::vector<TrafficFilter> filters;
   if (request.has_watch()) {
     BIFROST_ASSIGN(filters, decode_watched_filters(request.watch()));
-    BIFROST_TRY(monitor_.admit_filters(filters, requester));
+    BIFROST_TRY(has_source_filters(filters) ? source_monitor_.watch_filters(filters, requester)
+                                            : monitor_.admit_filters(filters, requester));
   }
   return searcher_.start_search(
       {std::move(*request.mutable_samples()),
@@ -198,14 +204,15 @@ Result<> ProbeService::handle_lookup(const NodeId& manager, wire::LookupRequest&
        reports_idle_directions = request.reports_idle_directions(),
        subscription_id = request.subscription_id(),
        request_id = request.request_id()](const SearchResult& search) {
-        if (!filters.empty()) monitor_.watch_filters(filters, requester);
+        const bool has_destination_watch = !filters.empty() && !has_source_filters(filters);
+        if (has_destination_watch) monitor_.watch_filters(filters, requester);
         Envelope message;
         *message.mutable_lookup_response() =
             build_lookup_response(search, reports_idle_directions, filters);
         message.mutable_lookup_response()->set_request_id(request_id);
         transport_.send(manager, message);
         lookup_counter_.Increment();
-        if (subscription_id != 0 && !filters.empty())
+        if (subscription_id != 0 && has_destination_watch)
           count_notifier_.add_subscription(manager, subscription_id, filters);
       });
 }
@@ -214,6 +221,7 @@ wire::LookupResponse ProbeService::build_lookup_response(
     const SearchResult& search, bool reports_idle_directions,
     std::span<const TrafficFilter> watched_filters) {
   const bool has_watch = !watched_filters.empty();
+  const bool has_source_watch = has_source_filters(watched_filters);
   wire::LookupResponse response;
   for (const DirectionSearchResult& result : search.directions) {
     wire::DirectionResult message = encode_direction_result(search, result, has_watch);
@@ -222,12 +230,14 @@ wire::LookupResponse ProbeService::build_lookup_response(
     for (const TrafficFilter& filter : watched_filters) {
       wire::RateReport& rates =
           message.has_rates() ? *message.add_further_rates() : *message.mutable_rates();
-      rates = monitor_.report_rates(filter, result.direction, search.reference.time);
+      rates = has_source_watch
+                  ? source_monitor_.report_rates(filter, result.direction, search.reference.time)
+                  : monitor_.report_rates(filter, result.direction, search.reference.time);
       rates.set_lost_fraction(recorders_.get_lost_fraction(result.direction));
       is_reported |= rates.peak_pps() > 0 || rates.offered_pps() > 0;
     }
     if (has_watch && result.has_identical_matches) start_fast_rotation(result.direction);
-    if (!is_reported) continue;
+    if (!is_reported && !has_source_watch) continue;
     if (has_watch && !search.samples.empty()) {
       message.set_window_expected_false_matches(searcher_.get_window_false_matches(
           search, result.direction, watched_filters[0].destination));
@@ -235,10 +245,12 @@ wire::LookupResponse ProbeService::build_lookup_response(
         add_silences(search, recording.silence_tracker.list_silences(loop_.now()), message);
       });
     }
-    *response.add_results() = std::move(message);
+    // A stalled mirror is not evidence that the owner of a source did not send the samples.
+    if (is_reported || !message.silences().empty()) *response.add_results() = std::move(message);
   }
   if (peer_monitor_ && has_watch && !response.results().empty()) {
-    const auto peers = peer_monitor_->report_flooding_peers(watched_filters);
+    const auto peers = has_source_watch ? source_monitor_.report_peers(watched_filters.front())
+                                        : peer_monitor_->report_flooding_peers(watched_filters);
     response.mutable_peer_rates()->Add(peers.begin(), peers.end());
   }
   return response;
@@ -311,7 +323,8 @@ Result<> ProbeService::handle_evidence_request(const NodeId& manager,
               searcher_.get_window_false_matches(search, result.direction, filter.destination));
         }
         if (peer_monitor_ && is_inbound) {
-          const auto peers = peer_monitor_->report_peers(filter);
+          const auto peers = is_source_keyed(filter) ? source_monitor_.report_peers(filter)
+                                                     : peer_monitor_->report_peers(filter);
           response.mutable_peer_rates()->Add(peers.begin(), peers.end());
         }
         transport_.send(manager, message);
@@ -322,6 +335,7 @@ void ProbeService::run_tick() {
   recorders_.synchronize_inputs();
   monitor_.close_slice();
   count_notifier_.send_notifications();
+  source_monitor_.close_slice();
   if (peer_monitor_) peer_monitor_->close_slice();
   sampler_.start_slice();
   for (const Direction direction : kDirections) {
@@ -396,7 +410,9 @@ void ProbeService::run_detectors() {
 }
 
 Duration ProbeService::get_tick_interval() const {
-  return monitor_.is_quiet() && !sampler_.has_recent_samples() ? kRotationInterval : kTickInterval;
+  const bool is_idle =
+      monitor_.is_quiet() && source_monitor_.is_idle() && !sampler_.has_recent_samples();
+  return is_idle ? kRotationInterval : kTickInterval;
 }
 
 void ProbeService::send_flood_alerts(Direction direction) {

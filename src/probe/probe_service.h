@@ -97,6 +97,7 @@ class ProbeService {
   TrafficMonitor monitor_;
   CountNotifier count_notifier_{loop_, transport_, monitor_};
   std::optional<PeerMonitor> peer_monitor_;  // On an IXP port.
+  SourceMonitor source_monitor_{loop_, recorders_};
   PacketSampler sampler_;
   ProfileKeeper profiles_;
   SampleResponder sample_responder_;

@@ -28,6 +28,7 @@ Result<> SampleResponder::handle_request(const wire::SampleRequest& request,
     on_done(std::move(response));
     return {};
   }
+  if (request.filter().has_source()) return sample_source(request, manager).map(on_done);
   BIFROST_ASSIGN(const TrafficFilter filter, from_wire(request.filter()));
   SampleQuery query{.filter = filter,
                     .direction = request.direction(),
@@ -76,6 +77,23 @@ Result<> SampleResponder::handle_request(const wire::SampleRequest& request,
     }
     on_done(std::move(response));
   });
+}
+
+// It does not wait for `min_count`. The rates tell for how long the filter has been watched.
+Result<wire::SampleResponse> SampleResponder::sample_source(const wire::SampleRequest& request,
+                                                            const PeerStatus& manager) {
+  BIFROST_ASSIGN(const TrafficFilter filter, from_wire(request.filter()));
+  BIFROST_TRY(sources_.watch_filters({&filter, 1}, Asn{request.requester_asn()}));
+  const std::vector<RetainedSample> samples = sources_.draw_samples(
+      filter, request.direction(), manager.to_local_time(request.after_ns()), request.max_count());
+  const TimePoint now = sampler_.get_time();
+  wire::SampleResponse response;
+  response.set_request_id(request.request_id());
+  *response.mutable_reference() = to_wire(TimeEstimate{now});
+  encode_samples(samples, now, response);
+  response.set_offered_count(samples.size());
+  *response.mutable_rates() = sources_.report_rates(filter, request.direction(), now);
+  return response;
 }
 
 wire::HandshakeReport SampleResponder::build_handshake_report(const TrafficFilter& filter,

@@ -7,6 +7,7 @@
 #include "common/transport.h"
 #include "probe/packet_sampler.h"
 #include "probe/profile_keeper.h"
+#include "probe/source_monitor.h"
 #include "probe/traffic_monitor.h"
 
 namespace bifrost {
@@ -15,9 +16,10 @@ class SampleResponder {
  public:
   using Callback = std::function<void(wire::SampleResponse)>;
 
-  SampleResponder(TrafficMonitor& monitor, PacketSampler& sampler, ProfileKeeper& profiles,
-                  Duration max_mirror_delay)
+  SampleResponder(TrafficMonitor& monitor, SourceMonitor& sources, PacketSampler& sampler,
+                  ProfileKeeper& profiles, Duration max_mirror_delay)
       : monitor_(monitor),
+        sources_(sources),
         sampler_(sampler),
         profiles_(profiles),
         max_mirror_delay_(max_mirror_delay) {}
@@ -34,6 +36,8 @@ class SampleResponder {
                                                TimePoint start, TimePoint end, size_t max_count);
   Result<wire::SampleResponse> find_awaited_acks(const wire::SampleRequest& request,
                                                  const PeerStatus& manager);
+  Result<wire::SampleResponse> sample_source(const wire::SampleRequest& request,
+                                             const PeerStatus& manager);
   Result<wire::SampleResponse> look_up_flows(const wire::SampleRequest& request,
                                              const PeerStatus& manager);
   std::optional<VectorRates> find_ceilings(const Prefix& destination, Direction direction) const {
@@ -41,6 +45,7 @@ class SampleResponder {
   }
 
   TrafficMonitor& monitor_;
+  SourceMonitor& sources_;
   PacketSampler& sampler_;
   ProfileKeeper& profiles_;
   const Duration max_mirror_delay_;

@@ -64,6 +64,7 @@ def test_every_operation_agrees_with_openapi_file(start_lab):
     trace = client.call(victim, "POST", "/v1/traces", capture)
     assert trace["skipped"] == [{"index": 1, "reason": "foreign_destination"}]
     client.call(victim, "POST", "/v1/traces/live", query=f"?destination={VICTIM}")
+    client.call(victim, "POST", "/v1/source-traces", {"source": VICTIM, "destination_port": 53})
 
     choice = {"asn": VICTIM_ASN + 1, "link": "b-edge", "direction": "in", "mode": "pinned"}
     overrides = call_incident("POST", "/overrides", body=choice)["overrides"]

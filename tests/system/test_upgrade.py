@@ -1,14 +1,17 @@
 """Rolling upgrades from the previous release. scripts/test-upgrade builds it and runs these."""
 
 import os
+import shutil
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
 from support.enforcement import INGRESS_ASN, list_leases, wait_for_leases
-from support.lab import BIN_DIRECTORY, Lab, run_program, wait_until
+from support.lab import BIN_DIRECTORY, Lab, Node, run_program, wait_until
 from support.operator import wait_for_limits
+from support.reflections import SPOOFER_ASN, make_reflection, wait_for_request_entry
 from support.scenarios import VICTIM, VICTIM_ASN, make_alert, make_chain, make_flood
 
 PREVIOUS_BIN = os.environ.get("BIFROST_PREVIOUS_BIN")
@@ -146,3 +149,43 @@ def test_members_upgrade_one_node_at_a_time_during_a_flood(start_previous_releas
     changes = [event for event in lab.read_history("rule", link="b-edge") if event["t_s"] > start_s]
     assert sum(event["action"] in ("remove", "expire") for event in changes) == len(revoked_ids)
     assert [event for event in changes if event["action"] == "install"] == []
+
+
+def downgrade_node(node: Node) -> None:
+    program = Path(PREVIOUS_BIN).resolve() / "bifrost"
+    node.command = [str(program) if Path(word).name == "bifrost" else word for word in node.command]
+    node.kill()
+    shutil.rmtree(node.data_directory)
+    node.restart()
+    wait_until(lambda: os.path.samefile(f"/proc/{node.pid}/exe", program))
+
+
+@pytest.mark.parametrize("role", ["manager", "probe", "enforcer"])
+def test_previous_release_installs_no_rule_for_a_reflections_requests(
+    start_lab: Callable[[dict], Lab], role: str
+) -> None:
+    lab = start_lab(make_reflection(alerts=[], verdict_policy="gated"))
+    victim = lab.get_manager(VICTIM_ASN)
+    nodes = {
+        "manager": [lab.get_manager(SPOOFER_ASN, index) for index in (0, 1)],
+        "probe": [lab.get_probe(SPOOFER_ASN, "d-edge")],
+        "enforcer": [lab.get_enforcer(SPOOFER_ASN)],
+    }
+    for node in nodes[role]:
+        downgrade_node(node)
+    lab.get_manager(SPOOFER_ASN).wait_until_ready()
+    lab.sleep_until(6)
+
+    send_change(victim, "POST", "/v1/incidents", {"destination": VICTIM, "vector": "udp"})
+
+    wait_for_limits(victim, {"b-edge": "active"})
+    wait_for_request_entry(victim, state="unlimited")
+    time.sleep(3)
+    incident, entry = wait_for_request_entry(victim, state="unlimited")
+    assert {rule["link"] for rule in lab.read_history("rule")} == {"b-edge"}
+    if role == "enforcer":
+        assert (entry["link"], entry["limit"]["state"]) == ("d-edge", "refused")
+    else:
+        assert entry["boundary_asn"] == SPOOFER_ASN
+        (member,) = incident["reflections"][0]["unreached"]
+        assert member["asn"] == SPOOFER_ASN

@@ -2,15 +2,12 @@
 #pragma once
 
 #include "incident/incident_driver.h"
+#include "incident/sampling/unreached_encoding.h"
 
 namespace bifrost {
 
 // A driver that has not completed a round counts as impaired if `was_impaired`.
 wire::DriverReport build_driver_report(const IncidentDriver& driver, bool was_impaired);
-
-wire::DriverReport::Unreached encode_unreached(const UnreachedMember& member);
-std::vector<UnreachedMember> decode_unreached(
-    const google::protobuf::RepeatedPtrField<wire::DriverReport::Unreached>& messages);
 
 // Advances the leases' countdowns by `elapsed`.
 void age_findings(wire::IncidentFindings& findings, Duration elapsed);

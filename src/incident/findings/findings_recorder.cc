@@ -25,6 +25,12 @@ void FindingsRecorder::Summary::add_findings(const wire::IncidentFindings& findi
   for (const auto* entries : {&findings.ingress(), &findings.reentries()}) {
     for (const auto& entry : *entries) named_links.insert(get_directed_link(entry));
   }
+  for (const wire::Reflection& reflection : findings.reflections()) {
+    for (const wire::Reflection::Entry& entry : reflection.entries()) {
+      if (entry.boundary_asn() == 0)
+        request_entries.emplace(get_directed_link(entry), reflection.filter().destination_port());
+    }
+  }
   for (const wire::IncidentFindings::Lease& limit : findings.limit_history()) {
     const std::optional<LimitKey> key = find_limit_key(limit);
     if (!key) continue;
@@ -36,6 +42,7 @@ void FindingsRecorder::Summary::add_findings(const wire::IncidentFindings& findi
 
 bool FindingsRecorder::Summary::includes(const Summary& other) const {
   return std::ranges::includes(named_links, other.named_links) &&
+         std::ranges::includes(request_entries, other.request_entries) &&
          std::ranges::all_of(other.limits, [&](const auto& element) {
            return limits.contains(element.first) && limits.at(element.first) >= element.second;
          });

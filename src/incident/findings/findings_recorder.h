@@ -33,6 +33,7 @@ class FindingsRecorder {
   // The part of the findings whose every change is stored.
   struct Summary {
     std::set<DirectedLink> named_links;
+    std::set<std::pair<DirectedLink, uint32_t>> request_entries;  // With the service's port.
     // The drops of the earlier installations, and the final count of the latest one if it has
     // ended.
     std::map<LimitKey, std::pair<uint64_t, std::optional<uint64_t>>> limits;

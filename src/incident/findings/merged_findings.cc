@@ -10,6 +10,7 @@
 #include "incident/planning/lease_set.h"
 #include "lease/lease.h"
 #include "packet/filter_algebra.h"
+#include "reflection/reflection_findings.h"
 
 namespace bifrost {
 namespace {
@@ -47,6 +48,7 @@ void remove_outdated_findings(IncidentView& view) {
   findings.clear_is_flooded();
   findings.clear_proposals();
   findings.clear_redirect();
+  end_reflections(findings);
   findings.clear_overload_cause();
   findings.clear_capacity_fraction();
   for (auto* entries : {findings.mutable_ingress(), findings.mutable_reentries()}) {
@@ -265,6 +267,7 @@ void add_earlier_findings(const IncidentView& earlier, IncidentView& view) {
   Findings& findings = view.findings;
   add_missing_names(earlier.findings, findings);
   add_missing_details(earlier.findings, findings);
+  add_earlier_reflections(earlier.findings, findings);
   LimitHistory history;
   history.merge_history(earlier.findings);
   history.merge_history(findings);
@@ -291,6 +294,7 @@ void merge_target_views(std::span<TargetView> parts, bool is_primary_current, In
     take_entries(part, &UnitedEntry::part_pps, entries);
     add_missing_details(part, findings);
     add_missing_limits(part, findings);
+    add_missing_reflections(part, findings);
     if (part.has_redirect() && !findings.has_redirect())
       *findings.mutable_redirect() = part.redirect();
     findings.mutable_proposals()->MergeFrom(part.proposals());

@@ -6,6 +6,7 @@
 #include "incident/findings/driver_report.h"
 #include "incident/findings/limit_history.h"
 #include "incident/findings/merged_findings.h"
+#include "reflection/reflection_findings.h"
 
 namespace bifrost {
 namespace {
@@ -18,6 +19,7 @@ std::string serialize_findings(wire::IncidentFindings findings) {
   for (wire::IncidentFindings::Lease& lease : *findings.mutable_limits()) {
     mark_withdrawn(*lease.mutable_status());
   }
+  end_reflections(findings);
   findings.clear_redirect();  // The audit log has its history.
   const auto truncate_list = [&](auto* list) {
     while (!list->empty() && findings.ByteSizeLong() > kMaxStoredFindingsBytes) {
@@ -31,6 +33,8 @@ std::string serialize_findings(wire::IncidentFindings findings) {
   truncate_list(findings.mutable_reentries());
   truncate_list(findings.mutable_boundaries());
   truncate_list(findings.mutable_limits());
+  truncate_list(findings.mutable_request_limits());
+  truncate_list(findings.mutable_reflections());
   truncate_list(findings.mutable_ingress());
   return findings.SerializeAsString();
 }

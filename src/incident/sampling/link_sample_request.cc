@@ -17,28 +17,32 @@ struct LinkSampleCollector {
   std::function<void(const WeightedSamples&)> on_done;
   WeightedSamples samples;
 
-  // The ages in `message` count from an instant between `start_time` and `now`.
   void add_batch(const wire::SampleBatch& message, size_t max_count, TimePoint now) {
-    const auto batch = SampleBatchView::create(message);
-    if (!batch || batch->empty()) return;
-    const Duration error_before = batch->get_window_before() - kMaxPathDelay;
-    // With a narrower window, a stalled probe's backlog would match nowhere further upstream.
-    if (std::max(error_before, batch->get_window_after()) > kMaxLinkSampleError) return;
-    const TimePoint oldest_time = start_time - request.max_sample_age - kMaxLinkSampleError;
-    for (const Sample& sample :
-         samples.select_new_inputs(select_evenly(batch->get_samples(now), max_count))) {
-      if (sample.time >= oldest_time && request.filter.matches(sample.input)) {
-        samples.add_sample(sample);
-      }
-    }
-    samples.widen_errors(
-        {.error_before = now - start_time + error_before,
-         // Unlike the victim's samples, these still had to cross the links further downstream.
-         .error_after = kMaxPathDelay + batch->get_window_after()});
+    SampleSet decoded = decode_link_samples(message, request, max_count, start_time, now);
+    for (const Sample& sample : samples.select_new_inputs(std::move(decoded.samples)))
+      samples.add_sample(sample);
+    samples.widen_errors(decoded);
   }
 };
 
 }  // namespace
+
+SampleSet decode_link_samples(const wire::SampleBatch& message, const LinkSampleRequest& request,
+                              size_t max_count, TimePoint start_time, TimePoint now) {
+  const auto batch = SampleBatchView::create(message);
+  if (!batch || batch->empty()) return {};
+  const Duration error_before = batch->get_window_before() - kMaxPathDelay;
+  // With a narrower window, a stalled probe's backlog would match nowhere further upstream.
+  if (std::max(error_before, batch->get_window_after()) > kMaxLinkSampleError) return {};
+  // Unlike the victim's samples, these still had to cross the links further downstream.
+  SampleSet decoded{select_evenly(batch->get_samples(now), max_count),
+                    now - start_time + error_before, kMaxPathDelay + batch->get_window_after()};
+  const TimePoint oldest_time = start_time - request.max_sample_age - kMaxLinkSampleError;
+  std::erase_if(decoded.samples, [&](const Sample& sample) {
+    return sample.time < oldest_time || !request.filter.matches(sample.input);
+  });
+  return decoded;
+}
 
 void request_link_samples(EventLoop& loop, Requester& requester, const LinkSampleRequest& request,
                           std::function<void(const WeightedSamples&)> on_done) {

@@ -277,6 +277,8 @@ void run_query_round(EventLoop& loop, Requester& requester, RoundRequest request
   for (const TrafficFilter& filter : std::span(request.filters).subspan(1)) {
     *query.mutable_watch()->add_further_filters() = encode_watched_filter(filter);
   }
+  if (is_source_keyed(request.filters.front()))
+    *query.mutable_source() = query.watch().filter().source();
   query.set_requests_headers(is_sampling_round(request));
   if (request.subscription) *query.mutable_subscription() = *request.subscription;
   if (request.limit_request) *query.mutable_limit_request() = std::move(*request.limit_request);

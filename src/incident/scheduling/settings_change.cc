@@ -12,13 +12,15 @@ bool has_same_commands(const IncidentSettings& first, const IncidentSettings& se
                     settings.link_capacity, settings.exempt_sources, settings.mode,
                     settings.verdict_policy, settings.scrubber, settings.members.sole_member,
                     settings.members.aggregating_members, settings.members.excluded_members,
-                    settings.members.only_withdraws);
+                    settings.members.only_withdraws, settings.is_multihomed);
   };
   const auto encode_override = &wire::IncidentEvent::LinkOverride::SerializeAsString;
   return tie_values(first) == tie_values(second) &&
          first.aggregate_leases.size() == second.aggregate_leases.size() &&
          first.enclosing_signatures.size() == second.enclosing_signatures.size() &&
          std::ranges::equal(first.link_overrides, second.link_overrides, {}, encode_override,
+                            encode_override) &&
+         std::ranges::equal(first.request_overrides, second.request_overrides, {}, encode_override,
                             encode_override);
 }
 

@@ -1,0 +1,173 @@
+// Checks the rules on a reflection's requests, and measures their effect.
+#include <algorithm>
+
+#include "lab/report/checks.h"
+#include "lab/report/promised_values.h"
+
+namespace bifrost::lab {
+namespace {
+
+constexpr double kMaxOwnQueryLoss = 0.01;
+constexpr double kRequestRuleReleaseSeconds = 75;
+
+bool is_alerted_source(const AlertSpec& alert, const FlowSpec& flow) {
+  return flow.source_prefixes.size() == 1 && alert.destination.overlaps(flow.source_prefixes[0]);
+}
+
+// A detector opens incidents without an alert.
+bool has_source_authority(const Scenario& scenario, const TrafficFilter& filter) {
+  if (filter.pattern.sources.size() != 1 || !filter.destination_port) return false;
+  const Prefix& source = filter.pattern.sources.front();
+  return std::ranges::any_of(scenario.networks, [&](const NetworkSpec& network) {
+    return may_protect(network, source) &&
+           (!network.detector.is_null() ||
+            std::ranges::any_of(scenario.alerts, [&](const auto& alert) {
+              return alert.asn == network.asn && alert.destination.overlaps(source);
+            }));
+  });
+}
+
+void check_source_rule(const GroundTruth& truth, const RuleInterval& rule, Report& report) {
+  const Scenario& scenario = truth.get_scenario();
+  const std::string name = format_rule(rule);
+  if (!has_source_authority(scenario, rule.filter))
+    return add_violation(report, "authority", "{} is not for an alerted source and a port", name);
+  const Selection requests =
+      select_floods(truth.get_traffic().select_packets(rule.filter, rule.side));
+  const TimeSet request_times = merge_active_times(requests);
+  if (!overlaps_interval(request_times, rule.begin_s - kRetentionSeconds - kEvidenceSeconds,
+                         rule.begin_s))
+    return add_violation(report, "P2", "{} matches no forged request there", name);
+  const double end_s = std::min(rule.end_s, scenario.duration_s);
+  const auto is_too_long = [](const RuleUpdate& update) {
+    return update.expiry_s > update.time_s + kMaxRuleSeconds;
+  };
+  if (std::ranges::any_of(rule.updates, is_too_long) ||
+      end_s > rule.updates.back().time_s + kMaxRuleSeconds) {
+    add_violation(report, "P3", "{} outlives a renewal by over {} s", name, kMaxRuleSeconds);
+  }
+  // A node that is down cannot count the requests or withdraw the rule.
+  if (!scenario.faults.empty()) return;
+  if (!overlaps_interval(request_times, end_s - kRequestRuleReleaseSeconds, end_s))
+    add_violation(report, "release", "{} outlives its requests", name);
+  const AlertSpec* last_alert = nullptr;
+  for (const AlertSpec& alert : scenario.alerts) {
+    if (alert.destination.overlaps(rule.filter.pattern.sources.front()) &&
+        (last_alert == nullptr || alert.at_s > last_alert->at_s))
+      last_alert = &alert;
+  }
+  const Json* close = last_alert ? truth.find_acknowledgment("close", *last_alert) : nullptr;
+  if (close != nullptr && end_s > close->at("response_s").get<double>() + kOrderSeconds)
+    add_violation(report, "release", "{} outlives its incident", name);
+}
+
+LossCounts count_losses(const GroundTruth& truth, const FlowSpec& flow, double from_s) {
+  LossCounts counts;
+  const double to_s = truth.get_traffic().get_counted_end();
+  for (const Stream& stream : truth.get_traffic().get_streams()) {
+    if (stream.flow != &flow) continue;
+    counts.offered_count += stream.offered.sum_counts(from_s, to_s);
+    for (const CountSeries& drops : stream.drops)
+      counts.lost_count += drops.sum_counts(from_s, to_s);
+  }
+  return counts;
+}
+
+void add_losses(LossCounts losses, LossCounts& sum) {
+  sum.offered_count += losses.offered_count;
+  sum.lost_count += losses.lost_count;
+}
+
+double find_request_naming_time(const GroundTruth& truth, const AlertSpec& alert,
+                                const FlowSpec& flow, const LinkSide& side) {
+  for (const Json& event : truth.list_events("incident", alert)) {
+    for (const Json& reflection : event.at("body").value("reflections", Json::array())) {
+      if (reflection.at("port") != flow.destination_port.value()) continue;
+      for (const Json& entry : reflection.at("entries")) {
+        if (get_link_side(entry) == side && entry.at("origin") != "boundary")
+          return event.at("t_s");
+      }
+    }
+  }
+  return kNever;
+}
+
+double find_request_limit_time(const GroundTruth& truth, const Stream& stream,
+                               const LinkSide& side) {
+  const size_t side_index = std::ranges::find(stream.sides, side) - stream.sides.begin();
+  for (const RuleInterval& rule : truth.get_source_rules()) {
+    if (rule.side == side && compute_match_fraction(stream, side_index, rule.filter) > 0)
+      return rule.begin_s;
+  }
+  return kNever;
+}
+
+std::optional<double> measure_ceased_replies(const GroundTruth& truth, const FlowSpec& flow,
+                                             double limited_s) {
+  const FlowSpec& replies = truth.get_scenario().flows[flow.reflection->reply_flow_index];
+  const double from_s = std::ceil(limited_s);
+  const double to_s =
+      std::floor(std::min<double>(flow.stop_s, truth.get_traffic().get_counted_end()));
+  if (from_s >= to_s || replies.count_packets(from_s, to_s) == 0) return std::nullopt;
+  double sent_count = 0;
+  for (const Stream& stream : truth.get_traffic().get_streams()) {
+    if (stream.flow == &replies) sent_count += stream.offered.sum_counts(from_s, to_s);
+  }
+  return 1 - sent_count / replies.count_packets(from_s, to_s);
+}
+
+ReflectionReport measure_reflection(const GroundTruth& truth, const AlertSpec& alert,
+                                    const FlowSpec& flow) {
+  const Scenario& scenario = truth.get_scenario();
+  const EventList& alert_events = truth.list_events("alert", alert);
+  const double start_s = std::max(
+      flow.start_s, alert_events.empty() ? alert.at_s : alert_events[0].get().value("t_s", 0.0));
+  double named_s = start_s;
+  double limited_s = start_s;
+  for (const Stream& stream : truth.get_traffic().get_streams()) {
+    if (stream.flow != &flow) continue;
+    const std::optional<LinkSide> side = find_entry_side(scenario, stream.path->hops.front());
+    named_s =
+        std::max(named_s, side ? find_request_naming_time(truth, alert, flow, *side) : kNever);
+    limited_s = std::max(limited_s, side ? find_request_limit_time(truth, stream, *side) : kNever);
+  }
+  ReflectionReport result{flow.id};
+  if (named_s < kNever) result.named_s = named_s - start_s;
+  if (limited_s < kNever) {
+    result.limited_s = limited_s - start_s;
+    result.ceased_reply_fraction = measure_ceased_replies(truth, flow, limited_s);
+  }
+  for (const FlowSpec& own : scenario.flows) {
+    if (own.is_attack || !is_alerted_source(alert, own) ||
+        own.destination_port != flow.destination_port)
+      continue;
+    add_losses(count_losses(truth, own, start_s), result.queries);
+    if (!own.reflection) continue;
+    add_losses(count_losses(truth, scenario.flows[own.reflection->reply_flow_index], start_s),
+               result.answers);
+  }
+  return result;
+}
+
+}  // namespace
+
+void check_reflections(const GroundTruth& truth, Report& report) {
+  const Scenario& scenario = truth.get_scenario();
+  for (const RuleInterval& rule : truth.get_source_rules()) check_source_rule(truth, rule, report);
+  for (const FlowSpec& flow : scenario.flows) {
+    if (!flow.is_attack || !flow.reflection) continue;
+    const auto alert = std::ranges::find_if(
+        scenario.alerts, [&](const AlertSpec& each) { return is_alerted_source(each, flow); });
+    if (alert == scenario.alerts.end()) continue;
+    const ReflectionReport& result =
+        report.reflections.emplace_back(measure_reflection(truth, *alert, flow));
+    if (result.queries.get_fraction() >= kMaxOwnQueryLoss) {
+      add_violation(report, "own_queries",
+                    "rules dropped {:.0f} of the {:.0f} queries of {} to port {}",
+                    result.queries.lost_count, result.queries.offered_count, alert->destination,
+                    flow.destination_port.value());
+    }
+  }
+}
+
+}  // namespace bifrost::lab

@@ -1,0 +1,1 @@
+bifrost_add_module(reflection bifrost_leasing bifrost_scheduling)

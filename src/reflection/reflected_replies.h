@@ -1,0 +1,46 @@
+// What the victim's samples show about the replies of a reflection.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string_view>
+
+#include "evidence/sample_set.h"
+#include "profile/labels.h"
+
+namespace bifrost {
+
+// Returns the name of the UDP service that is known to amplify on `port`, or an empty string.
+std::string_view get_service_name(uint16_t port);
+
+// The unproven UDP samples from one port.
+struct ReflectedReplies {
+  std::vector<DigestInput> inputs;
+  double fraction = 0;  // Of all samples.
+};
+
+// Returns the replies by port, for each service with at least kMinGroupSampleCount of them.
+// `alerted_port` counts as a service too.
+std::map<uint16_t, ReflectedReplies> find_reflected_replies(const WeightedSamples& samples,
+                                                            std::optional<uint16_t> alerted_port);
+
+// Returns the victim's normal rate of replies from `port`, or nullopt if it has no profile.
+std::optional<double> find_normal_reply_pps(const NormalTraffic& normal, uint16_t port);
+
+// The sources of the replies. It forgets the older half when it is full.
+class ReflectorSet {
+ public:
+  static constexpr size_t kMaxGenerationSize = 16384;
+
+  void add_reflector(const IpAddress& address);
+  bool contains(const IpAddress& address) const {
+    return current_.contains(address) || previous_.contains(address);
+  }
+  size_t size() const { return current_.size() + previous_.size(); }
+
+ private:
+  std::set<IpAddress> current_;
+  std::set<IpAddress> previous_;  // Disjoint from `current_`.
+};
+
+}  // namespace bifrost

@@ -1,0 +1,59 @@
+// The second leg of a reflection incident: traces the requests that carry the victim's address, and
+// limits them where they enter. Its leases are kept apart from the incident's other limits, because
+// no estimate of the traffic toward the victim may count them. Until the victim's samples hold the
+// replies of a reflected service, it has no state and no timer.
+#pragma once
+
+#include "incident/leasing/lease_controller.h"
+#include "reflection/request_tracer.h"
+
+namespace bifrost {
+
+class ReflectionController {
+ public:
+  static constexpr size_t kMaxServiceCount = 8;
+
+  // As in DriverCallbacks.
+  struct Callbacks {
+    std::function<bool()> is_suspended;
+    std::function<bool()> may_lack_close;
+    std::function<void()> on_findings;
+  };
+
+  // The references must outlive this object.
+  ReflectionController(const DriverEnvironment& environment, const IncidentSettings& settings,
+                       Callbacks callbacks)
+      : environment_(environment), settings_(settings), callbacks_(std::move(callbacks)) {}
+
+  void apply_settings();
+  void inherit_findings(const wire::IncidentFindings& findings, TimePoint report_time);
+  // `samples` are labelled packets toward the victim.
+  void record_samples(const WeightedSamples& samples, const NormalTraffic& normal);
+  // `flood_time` is the latest sign of any flood of the incident.
+  void record_limits(const DesiredLimits& limits, TimePoint flood_time);
+  // Adopts the source-keyed leases that the answers to a round of the incident report.
+  void record_reports(const RoundOutcome& outcome);
+
+  void add_to_findings(wire::IncidentFindings& findings) const;
+
+ private:
+  LeaseController& get_lease_controller();
+  // Returns null if there are too many services.
+  RequestTracer* add_tracer(uint16_t port);
+  const wire::IncidentEvent::LinkOverride* find_choice(const DirectedLink& link) const;
+  wire::Reflection::Action select_action(const LimitKey& key, const RequestEntry& entry) const;
+  DesiredLimit build_limit(const LimitKey& key, const RequestEntry& entry) const;
+  void log_entry(const LimitKey& key, const RequestEntry& entry, wire::Reflection::Action action);
+  void reconcile_limits();
+
+  const DriverEnvironment& environment_;
+  EventLoop& loop_ = environment_.loop;
+  const IncidentSettings& settings_;
+  const Callbacks callbacks_;
+  std::unique_ptr<LeaseController> leases_;    // Null until it is needed.
+  std::map<uint16_t, RequestTracer> tracers_;  // By port.
+  std::map<LimitKey, std::pair<wire::Reflection::Action, wire::RequestRisk>> logged_states_;
+  Timer order_timer_;
+};
+
+}  // namespace bifrost

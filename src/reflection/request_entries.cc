@@ -1,0 +1,323 @@
+#include "reflection/request_entries.h"
+
+#include <ranges>
+
+#include "common/protocol_limits.h"
+
+namespace bifrost {
+namespace {
+
+constexpr double kMinLengthFraction = 0.1;
+// If the common lengths cover less, the requests are as irregular as real queries.
+constexpr double kMinRegularFraction = 0.5;
+// A client has only a few servers.
+constexpr size_t kMinReflectorCount = 8;
+constexpr size_t kMinOtherRequestCount = 2;
+constexpr double kMinRequestPps = 5;
+constexpr double kMinPeakFraction = 0.01;
+// Requests that the member has sent are listed only above this multiple of the victim's own.
+constexpr double kMinOwnRiseFactor = 4;
+constexpr Duration kCrossingHoldTime = 10min;
+// While neither a count nor a drop counter is available.
+constexpr Duration kMaxUncountedTime = 10min;
+
+using Requests = std::vector<EnteredRequest>;
+
+bool is_sent(const EnteredRequest& request) {
+  return request.origin >= SampleOrigin::kSent;
+}
+
+uint16_t get_request_length(const EnteredRequest& request) {
+  return request.sample.input.get_upper_layer_length();
+}
+
+bool targets_reflectors(const Requests& requests, const ReflectorSet& reflectors) {
+  std::set<IpAddress> targets;
+  for (const EnteredRequest& request : requests) {
+    if (const IpAddress address = request.sample.input.get_destination();
+        reflectors.contains(address))
+      targets.insert(address);
+  }
+  // Several spoofers may divide a few reflectors among them.
+  return targets.size() >= std::clamp<size_t>(reflectors.size() / 4, 1, kMinReflectorCount);
+}
+
+std::optional<Confirmation> confirm_requests(const LinkConfirmer& confirmer,
+                                             const DirectedLink& link, const Requests& requests) {
+  std::vector<uint64_t> hashes;
+  for (const EnteredRequest& request : requests) hashes.push_back(request.input_hash);
+  return confirmer.confirm_link(link, hashes);
+}
+
+// Returns the requests of each common length that go to the reflectors, or nothing if those are too
+// few of `requests`.
+std::vector<Requests> group_by_length(const Requests& requests, const ReflectorSet& reflectors) {
+  std::map<uint16_t, Requests> by_length;
+  for (const EnteredRequest& request : requests)
+    by_length[get_request_length(request)].push_back(request);
+  std::vector<Requests> groups;
+  double covered_fraction = 0;
+  for (Requests& group : by_length | std::views::values) {
+    const double fraction = double(group.size()) / double(requests.size());
+    if (fraction < kMinLengthFraction || !targets_reflectors(group, reflectors)) continue;
+    covered_fraction += fraction;
+    groups.push_back(std::move(group));
+  }
+  if (covered_fraction < kMinRegularFraction) groups.clear();
+  return groups;
+}
+
+const wire::RateReport* find_rule_rates(const RequestOutcome& outcome, const LinkObservation& link,
+                                        const TrafficFilter& rule) {
+  const size_t index = std::ranges::find(*outcome.filters, rule) - outcome.filters->begin();
+  return index < std::min(outcome.filters->size(), link.rates.size()) ? &link.rates[index]
+                                                                      : nullptr;
+}
+
+QueryCrossings find_rule_crossings(const DirectedLink& link, const EntryContext& context) {
+  return find_query_crossings(context.window, link,
+                              context.leases.get_rule_support(link).is_router_wide());
+}
+
+auto find_link_entries(auto& entries, const DirectedLink& link) {
+  const auto first = entries.lower_bound({link, {}});
+  return std::ranges::subrange(first, std::find_if(first, entries.end(), [&](const auto& element) {
+                                 return element.first.link != link;
+                               }));
+}
+
+}  // namespace
+
+bool RequestEntry::is_active(TimePoint now) const {
+  return flood_time > count_time - kLimitHoldTime && flood_time > now - kMaxUncountedTime;
+}
+
+void RequestEntries::record_outcome(const EntryContext& context) {
+  const TimePoint now = context.now;
+  record_counts(context);
+  const bool has_samples = context.outcome.result->get_sample_count() > 0;
+  std::map<LimitKey, wire::RequestRisk> confirmed;
+  std::erase_if(entries_, [](const auto& element) { return element.second.is_boundary(); });
+  if (has_samples) {
+    const LinkConfirmer confirmer(context.window, {});
+    for (const auto& [link, requests] : collect_link_requests(context.window)) {
+      if (requests.requests.size() >= kMinGroupSampleCount)
+        confirmed.merge(confirm_entries(link, requests, confirmer, context));
+      record_other_requests(link, requests, context);
+    }
+  }
+  for (auto& [key, entry] : entries_) {
+    const QueryCrossings crossings = find_rule_crossings(key.link, context);
+    if (crossings.is_crossed) signs_[key.link].crossing_time = now;
+    // Once a rule is found safe, only a sign of real queries or the operator's knowledge ends that.
+    const bool was_safe = entry.risk == wire::REQUEST_RISK_NONE;
+    wire::RequestRisk risk = entry.risk;
+    if (const auto origin_risk = confirmed.find(key); origin_risk != confirmed.end() && !was_safe) {
+      risk = std::max(origin_risk->second, context.exit_risk);
+      if (!context.queries.are_visible(now) && context.queries.is_complete())
+        risk = std::max(risk, wire::REQUEST_RISK_UNSEEN_QUERIES);
+      if (!context.queries.is_complete() || (crossings.is_unknown && !is_shared(key.link, now)))
+        risk = std::max(risk, wire::REQUEST_RISK_COVERAGE_GAP);
+    }
+    if (context.exit_risk == wire::REQUEST_RISK_MULTIHOMED)
+      risk = std::max(risk, context.exit_risk);
+    entry.risk = std::max(risk, find_link_risk(key, context));
+    entry.is_forgery_proven |= entry.risk <= wire::REQUEST_RISK_SHARED_LINK;
+  }
+  std::erase_if(signs_, [&](const auto& element) {
+    return find_link_entries(entries_, element.first).empty();
+  });
+}
+
+void RequestEntries::record_counts(const EntryContext& context) {
+  const RequestOutcome& outcome = context.outcome;
+  for (auto& [key, entry] : entries_) {
+    const LinkObservation* link = outcome.result->find_link(key.link);
+    const wire::RateReport* rates = link ? find_rule_rates(outcome, *link, key.rule) : nullptr;
+    // An answer omits a link without traffic.
+    const bool is_counted =
+        link ? rates != nullptr : outcome.result->find_member(key.link.asn) != nullptr;
+    for (const auto& [lease_key, lease] : context.leases.find_link_leases(key.link)) {
+      // A rule may drop the packets before the probe counts them.
+      if (lease_key.rule == key.rule && lease.reported_drop_count > 0)
+        entry.flood_time = std::max(entry.flood_time, lease.drop_time);
+    }
+    // The first report of a watch has no rate yet.
+    if (!is_counted || (rates != nullptr && !rates->is_exact())) continue;
+    entry.count_time = outcome.query_time;
+    entry.offered_pps = rates ? rates->offered_pps() : 0;
+    entry.peak_pps = std::max(entry.peak_pps, entry.offered_pps);
+    const double min_pps = std::max(kMinRequestPps, kMinPeakFraction * entry.peak_pps);
+    if (entry.offered_pps >= min_pps) {
+      entry.flood_time = std::max(entry.flood_time, outcome.query_time);
+    } else if (rates != nullptr && rates->peak_pps() >= min_pps) {
+      entry.flood_time =
+          std::max(entry.flood_time, outcome.query_time - 1ms * rates->peak_age_ms());
+    }
+  }
+}
+
+std::map<LimitKey, wire::RequestRisk> RequestEntries::confirm_entries(
+    const DirectedLink& link, const LinkRequests& link_requests, const LinkConfirmer& confirmer,
+    const EntryContext& context) {
+  const LinkObservation& observation = *link_requests.observation;
+  Requests requests = link_requests.requests;
+  std::erase_if(requests, is_sent);
+  // A packet that enters the victim's own member may be the victim's, on a second link.
+  bool is_sent_by_member = link.asn == context.outcome.result->get_origin() &&
+                           observation.kind == wire::LINK_KIND_CUSTOMER;
+  if (!confirm_requests(confirmer, link, requests)) {
+    if (observation.get_offered_pps() <=
+        kMinOwnRiseFactor * context.queries.get_normal_pps() + kCeilingMarginPps) {
+      return {};
+    }
+    requests = link_requests.requests;
+    is_sent_by_member |= 2 * std::ranges::count_if(requests, is_sent) > std::ssize(requests);
+  }
+  std::vector<Requests> groups = group_by_length(requests, context.reflectors);
+  const bool is_regular = !groups.empty();
+  if (!is_regular && targets_reflectors(requests, context.reflectors)) groups = {requests};
+  if (!groups.empty() && find_rule_crossings(link, context).is_crossed)
+    signs_[link].crossing_time = context.now;
+
+  std::map<LimitKey, wire::RequestRisk> risks;
+  for (const Requests& group : groups) {
+    const std::optional<Confirmation> confirmation = confirm_requests(confirmer, link, group);
+    if (!confirmation) continue;
+    const LimitKey key{link, select_rule(link, group, is_regular, context)};
+    RequestEntry* entry = add_entry(key, context.now);
+    if (entry == nullptr) continue;
+    entry->kind = observation.kind;
+    if (observation.peers) entry->peers = *observation.peers;
+    entry->boundary_asn = link_requests.boundary_asn;
+    entry->confirmation = *confirmation;
+    entry->evidence = link_requests.errors;
+    for (const EnteredRequest& request : group) entry->evidence.samples.push_back(request.sample);
+    entry->flood_time = std::max(entry->flood_time, entry->evidence.get_newest_time());
+    if (entry->peak_pps == 0) {
+      entry->peak_pps = entry->offered_pps = observation.get_offered_pps() * double(group.size()) /
+                                             double(link_requests.requests.size());
+    }
+    Requests unsent = group;
+    std::erase_if(unsent,
+                  [](const auto& request) { return request.origin != SampleOrigin::kUnsent; });
+    risks[key] = is_sent_by_member                            ? wire::REQUEST_RISK_SENT_BY_MEMBER
+                 : !confirm_requests(confirmer, link, unsent) ? wire::REQUEST_RISK_COVERAGE_GAP
+                                                              : wire::REQUEST_RISK_NONE;
+  }
+  return risks;
+}
+
+TrafficFilter RequestEntries::select_rule(const DirectedLink& link,
+                                          std::span<const EnteredRequest> requests, bool has_length,
+                                          const EntryContext& context) const {
+  const DigestInput& first = requests.front().sample.input;
+  const int bit_count = first.get_source().get_bit_count();
+  Prefix source{first.get_source(), bit_count};
+  bool has_one_port = true;
+  for (const EnteredRequest& request : requests) {
+    source = find_common_prefix(source, {request.sample.input.get_source(), bit_count});
+    has_one_port &= request.sample.input.get_source_port() == first.get_source_port();
+  }
+  TrafficFilter rule = filter_;
+  rule.pattern.sources = {source};
+  if (has_length) rule.upper_layer_length = first.get_upper_layer_length();
+  if (has_one_port && is_shared(link, context.now)) rule.source_port = first.get_source_port();
+  // The next samples of the same requests may have a longer common prefix.
+  for (const LimitKey& key : find_link_entries(entries_, link) | std::views::keys) {
+    TrafficFilter known = key.rule;
+    known.pattern.sources = {source};
+    if (known == rule && get_owned_prefix(key.rule).contains(source)) return key.rule;
+  }
+  return rule;
+}
+
+RequestEntry* RequestEntries::add_entry(const LimitKey& key, TimePoint now) {
+  if (const auto known = entries_.find(key); known != entries_.end()) {
+    // Routes may have changed since the requests ended.
+    if (!known->second.is_active(now)) known->second.risk = wire::REQUEST_RISK_COVERAGE_GAP;
+    return &known->second;
+  }
+  const auto is_same_member = [&](const auto& element) {
+    return element.first.link.asn == key.link.asn;
+  };
+  const bool is_member_full =
+      std::cmp_greater_equal(std::ranges::count_if(entries_, is_same_member), kMaxMemberEntryCount);
+  if (is_member_full || entries_.size() >= kMaxEntryCount) {
+    const auto oldest = std::ranges::min_element(entries_, {}, [&](const auto& element) {
+      return is_member_full && !is_same_member(element) ? TimePoint::max()
+                                                        : element.second.flood_time;
+    });
+    if (oldest->second.is_active(now)) return nullptr;
+    entries_.erase(oldest);
+  }
+  return &(entries_[key] = {.flood_time = now, .count_time = now});
+}
+
+bool RequestEntries::inherit_entry(const LimitKey& key, RequestEntry entry, TimePoint now) {
+  RequestEntry* added = entries_.contains(key) ? nullptr : add_entry(key, now);
+  if (added == nullptr) return false;
+  if (entry.risk == wire::REQUEST_RISK_SHARED_LINK) signs_[key.link].crossing_time = now;
+  *added = std::move(entry);
+  return true;
+}
+
+// Requests of another length, and rewritten copies of the victim's queries, are real queries that
+// its digests do not recognize.
+void RequestEntries::record_other_requests(const DirectedLink& link, const LinkRequests& requests,
+                                           const EntryContext& context) {
+  const auto entries = find_link_entries(entries_, link);
+  if (entries.empty()) return;
+  LinkSigns& signs = signs_[link];
+  const auto is_flood_length = [&](uint16_t length) {
+    return std::ranges::any_of(entries, [&](const auto& element) {
+      return element.first.rule.upper_layer_length == length;
+    });
+  };
+  std::vector<uint16_t> other_lengths;
+  for (const EnteredRequest& request : requests.requests) {
+    if (request.origin != SampleOrigin::kUnsent) continue;
+    if (context.queries.has_rewritten_query(request.sample.input)) {
+      signs.crossing_time = context.now;
+    } else if (!is_flood_length(get_request_length(request))) {
+      other_lengths.push_back(get_request_length(request));
+    }
+  }
+  if (other_lengths.size() >= kMinOtherRequestCount) {
+    for (const uint16_t length : other_lengths) signs.other_length_times[length] = context.now;
+  }
+  std::erase_if(signs.other_length_times, [&](const auto& element) {
+    return element.second < context.now - kCrossingHoldTime || is_flood_length(element.first);
+  });
+}
+
+bool RequestEntries::is_shared(const DirectedLink& link, TimePoint now) const {
+  const auto signs = signs_.find(link);
+  return signs != signs_.end() && signs->second.crossing_time > now - kCrossingHoldTime;
+}
+
+wire::RequestRisk RequestEntries::find_link_risk(const LimitKey& key,
+                                                 const EntryContext& context) const {
+  const auto signs = signs_.find(key.link);
+  if (!key.rule.upper_layer_length ||
+      (signs != signs_.end() && !signs->second.other_length_times.empty())) {
+    return wire::REQUEST_RISK_OTHER_REQUESTS;
+  }
+  return is_shared(key.link, context.now) && !context.queries.are_spared_by(key.rule)
+             ? wire::REQUEST_RISK_SHARED_LINK
+             : wire::REQUEST_RISK_NONE;
+}
+
+std::vector<TrafficFilter> RequestEntries::list_counted_filters(TimePoint now) const {
+  std::vector<TrafficFilter> filters = {filter_};
+  for (const auto& [key, entry] : entries_) {
+    if (entry.is_active(now) && !entry.is_boundary() &&
+        std::ranges::count(filters, key.rule) == 0 &&
+        std::cmp_less_equal(filters.size(), kMaxFurtherFilterCount)) {
+      filters.push_back(key.rule);
+    }
+  }
+  return filters;
+}
+
+}  // namespace bifrost

@@ -1,0 +1,427 @@
+// Forged requests go from the victim's address to reflectors behind b-edge, whose replies flood it.
+#include "tests/unit/incident/incident_fixture.h"
+
+namespace bifrost {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class ReflectionTest : public IncidentTest {
+ protected:
+  static constexpr uint16_t kForgedPayloadSize = 28;
+  inline static const Path kFromSpoofer = {"c-edge", "b-c", "b-edge"};
+  inline static const Path kFromVictim = {"a-victim", "a-d", "d-edge2"};
+  inline static const Path kToVictim = {"d-edge2", "a-d", "a-victim"};
+  // The victim's queries leave the alliance, and return on the spoofer's link.
+  inline static const Path kViaSpoofer = {"a-victim", "a-edge", "c-edge", "b-c", "b-edge2"};
+
+  Flow& add_exchange(const Path& path, const Path& reply_path, double pps,
+                     std::string_view servers) {
+    Flow& requests = add_flow(path, pps, servers);
+    requests.spec.vector = wire::VECTOR_UDP;
+    requests.spec.source_prefixes = {*parse_prefix(victim_)};
+    requests.spec.destination_port = port_;
+    if (reply_path.empty()) return requests;
+    Flow& replies = add_flow(reply_path, 0, victim_);
+    replies.spec.vector = wire::VECTOR_UDP;
+    replies.requests = &requests;
+    return requests;
+  }
+
+  Flow& add_forged_requests(const Path& path = kFromSpoofer, double pps = 3000) {
+    Flow& requests = add_exchange(path, kFromB, pps, reflectors_);
+    requests.spec.headers.payload_size = kForgedPayloadSize;
+    return requests;
+  }
+
+  Flow& add_queries(const Path& path = kFromVictim, const Path& reply_path = kToVictim) {
+    Flow& queries = add_exchange(path, reply_path, 200, servers_);
+    queries.spec.payload_sizes = {{1, {20, 60}}};
+    return queries;
+  }
+
+  void alert_victim() {
+    run_for(1s);
+    Alert alert = make_alert(victim_);
+    alert.filter.vector = wire::VECTOR_UDP;
+    id_ = submit_alert(alert).value().incident.id;
+  }
+
+  Names get_request_links() {
+    Names links;
+    for (const Rule& rule : get_rules()) {
+      if (is_source_keyed(rule.match.filter)) links.insert(rule.match.link.value);
+    }
+    return links;
+  }
+
+  void expect_request_links_throughout(const Names& links, Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
+      run_for(100ms);
+      ASSERT_EQ(get_request_links(), links) << "after " << to_seconds(elapsed) << " s";
+    }
+  }
+
+  wire::Reflection get_reflection(int index = 0) {
+    const auto reflections = get_view(index).findings.reflections();
+    EXPECT_EQ(reflections.size(), 1);
+    return reflections.empty() ? wire::Reflection() : reflections[0];
+  }
+
+  void expect_proposal(const std::string& link, wire::RequestRisk risk) {
+    const wire::Reflection reflection = get_reflection();
+    ASSERT_THAT(get_links(reflection.entries()), ElementsAre(link));
+    EXPECT_EQ(reflection.entries(0).risk(), risk);
+    EXPECT_EQ(reflection.entries(0).action(), wire::Reflection::ACTION_PROPOSED);
+  }
+
+  void expect_no_automatic_limit(wire::RequestRisk risk, const Path& path = kFromSpoofer) {
+    add_forged_requests(path);
+    alert_victim();
+    expect_request_links_throughout({}, 12s);
+    expect_proposal(path.front(), risk);
+  }
+
+  void override_requests(const std::string& link, LinkOverride::Mode mode) {
+    LinkOverride choice;
+    choice.set_asn(get_asn(link.front()).value);
+    choice.set_link(link);
+    choice.set_mode(mode);
+    choice.set_selects_requests(true);
+    ASSERT_TRUE(wait_for_change(
+        [&](auto on_done) { get_service().set_link_override(id_, choice, "test", on_done); }));
+  }
+
+  std::string victim_ = "198.18.0.1";
+  std::string reflectors_ = "203.0.113.0/24";
+  std::string servers_ = "192.0.2.0/30";
+  uint16_t port_ = 53;
+};
+
+class ReflectedServiceTest : public ReflectionTest,
+                             public testing::WithParamInterface<std::tuple<uint16_t, bool>> {};
+
+TEST_P(ReflectedServiceTest, LimitsTheSpoofersLinkAndSparesTheVictimsQueries) {
+  port_ = std::get<0>(GetParam());
+  if (std::get<1>(GetParam())) {
+    victim_ = "2001:db8::1";
+    reflectors_ = "2001:db9::/120";
+    servers_ = "2001:dba::/126";
+  }
+  const Flow& queries = add_queries();
+  start_alliance();
+  const Flow& forged = add_forged_requests();
+  alert_victim();
+  run_for(1s);
+  EXPECT_THAT(get_request_links(), ElementsAre("c-edge"));
+  const wire::Reflection reflection = get_reflection();
+  ASSERT_THAT(get_links(reflection.entries()), ElementsAre("c-edge"));
+  EXPECT_TRUE(reflection.entries(0).is_forgery_proven());
+  EXPECT_THAT(get_links(reflection.path()), ElementsAre("b-c", "b-edge", "c-edge"));
+  EXPECT_LT(measure_delivered_pps(forged, 3s), 0.01 * forged.pps);
+  EXPECT_EQ(queries.dropped_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Services, ReflectedServiceTest,
+                         testing::Combine(testing::Values(53, 123, 389), testing::Bool()));
+
+TEST_F(ReflectionTest, RenewsTheLimitWithFewRoundsAndEndsItAfterTheRequests) {
+  start_alliance();
+  Flow& forged = add_forged_requests();
+  alert_victim();
+  run_for(15s);
+  const uint64_t round_count = get_reflection().round_count();
+  expect_request_links_throughout({"c-edge"}, 100s);
+  EXPECT_LE(get_reflection().round_count() - round_count, 21);
+  EXPECT_TRUE(get_view().findings.is_flooded());
+  forged.pps = 0;
+  expect_request_links_throughout({"c-edge"}, 55s);
+  run_for(20s);
+  EXPECT_THAT(get_request_links(), IsEmpty());
+  const wire::Reflection ended = get_reflection();
+  EXPECT_THAT(get_links(ended.entries()), ElementsAre("c-edge"));
+  run_for(30s);
+  EXPECT_EQ(get_reflection().round_count(), ended.round_count());
+}
+
+TEST_F(ReflectionTest, OtherFloodsCauseNoSourceQuery) {
+  add_queries();
+  start_alliance();
+  add_flow(kFromC, 3000);
+  Alert alert = make_alert();
+  alert.filter.vector = wire::VECTOR_ANY;
+  open_incident(alert);
+  run_for(10s);
+  EXPECT_THAT(get_limited_links(), ElementsAre("c-edge"));
+  EXPECT_THAT(get_view().findings.reflections(), IsEmpty());
+}
+
+TEST_F(ReflectionTest, FindsASecondSpooferAndANewRequestLength) {
+  start_alliance();
+  Flow& first = add_forged_requests();
+  alert_victim();
+  run_for(20s);
+  add_forged_requests({"d-edge", "d-edge2"});
+  run_for(6s);
+  EXPECT_THAT(get_request_links(), ElementsAre("c-edge", "d-edge"));
+  first.spec.headers.payload_size = kForgedPayloadSize + 1;
+  run_for(10s);
+  EXPECT_LT(measure_delivered_pps(first, 3s), 0.01 * first.pps);
+}
+
+TEST_F(ReflectionTest, LimitsRequestsThatCrossTheVictimsMember) {
+  const Flow& queries = add_queries({"a-victim", "a-edge"});
+  start_alliance();
+  add_forged_requests({"d-edge", "a-d", "a-b", "b-edge"});
+  alert_victim();
+  run_for(1s);
+  expect_request_links_throughout({"d-edge"}, 15s);
+  EXPECT_EQ(queries.dropped_count, 0);
+}
+
+TEST_F(ReflectionTest, LimitsTheExitOfAMemberWhoseEntryIsUnprobed) {
+  unprobed_ends_ = {"c-edge@c"};
+  start_alliance();
+  add_forged_requests();
+  alert_victim();
+  run_for(2s);
+  EXPECT_THAT(get_request_links(), ElementsAre("b-c"));
+}
+
+TEST_F(ReflectionTest, LimitsIdenticalRequests) {
+  victim_ = "2001:db8::1";
+  reflectors_ = "2001:db9::/124";
+  start_alliance();
+  Flow& forged = add_forged_requests();
+  forged.spec.source_port = 80;
+  forged.payload_prefix = 0x1700032a00000000;
+  alert_victim();
+  run_for(2s);
+  EXPECT_THAT(get_request_links(), ElementsAre("c-edge"));
+}
+
+TEST_F(ReflectionTest, FollowsTheMatchesUpstreamInALargeAlliance) {
+  offline_member_count_ = 100;
+  start_alliance();
+  add_forged_requests();
+  alert_victim();
+  run_for(8s);
+  EXPECT_THAT(get_request_links(), ElementsAre("c-edge"));
+}
+
+TEST_F(ReflectionTest, ReportsRequestsThatNeverCrossTheAlliance) {
+  start_alliance();
+  Flow& replies = add_flow(kFromB, 3000);
+  replies.spec.vector = wire::VECTOR_DNS_RESPONSE;
+  alert_victim();
+  run_for(120s);
+  EXPECT_THAT(get_reflection().entries(), IsEmpty());
+  EXPECT_GT(get_reflection().round_count(), 0);
+  EXPECT_LE(get_reflection().round_count(), 11);
+}
+
+TEST_F(ReflectionTest, NamesABoundaryAtASilentMemberUntilItReturns) {
+  start_alliance();
+  kill_managers('c');
+  add_forged_requests();
+  alert_victim();
+  run_for(5s);
+  const wire::Reflection reflection = get_reflection();
+  ASSERT_THAT(get_links(reflection.entries()), ElementsAre("b-c"));
+  EXPECT_EQ(reflection.entries(0).boundary_asn(), get_asn('c').value);
+  ASSERT_EQ(reflection.unreached_size(), 1);
+  EXPECT_EQ(reflection.unreached(0).asn(), get_asn('c').value);
+  start_managers('c');
+  run_for(10s);
+  EXPECT_THAT(get_request_links(), ElementsAre("c-edge"));
+  EXPECT_THAT(get_links(get_reflection().entries()), ElementsAre("c-edge"));
+  EXPECT_THAT(get_reflection().unreached(), IsEmpty());
+}
+
+TEST_F(ReflectionTest, MemberThatSharesNoSamplesIsStillTracedAndLimited) {
+  policies_['c'].defaults.share_samples = false;
+  start_alliance();
+  add_forged_requests();
+  alert_victim();
+  run_for(1s);
+  expect_request_links_throughout({"c-edge"}, 70s);
+}
+
+TEST_F(ReflectionTest, NoMemberThatSharesSamplesMeansNoEntry) {
+  for (const char member : {'b', 'c'}) policies_[member].defaults.share_samples = false;
+  start_alliance();
+  add_forged_requests();
+  alert_victim();
+  run_for(5s);
+  EXPECT_THAT(get_reflection().entries(), IsEmpty());
+}
+
+TEST_F(ReflectionTest, LimitOutlastsATakeoverAndFailedProbes) {
+  add_queries();
+  start_alliance();
+  add_forged_requests();
+  alert_victim();
+  run_for(5s);
+  kill_manager('a', 0);
+  kill_probe("a-d@a");
+  kill_probe("c-edge@c");
+  expect_request_links_throughout({"c-edge"}, 130s);
+  EXPECT_THAT(get_links(get_reflection(1).entries()), ElementsAre("c-edge"));
+}
+
+TEST_F(ReflectionTest, LimitOutlastsARestartOfAllManagers) {
+  start_alliance();
+  add_forged_requests();
+  alert_victim();
+  run_for(100s);
+  kill_managers('a');
+  start_managers('a');
+  expect_request_links_throughout({"c-edge"}, 100s);
+}
+
+TEST_F(ReflectionTest, CloseWithdrawsTheLimitAndKeepsTheName) {
+  start_alliance();
+  add_forged_requests();
+  alert_victim();
+  run_for(3s);
+  ASSERT_TRUE(close_incident());
+  run_for(2s);
+  EXPECT_THAT(get_rules(), IsEmpty());
+  for (const int index : {0, 1}) {
+    EXPECT_THAT(get_links(get_reflection(index).entries()), ElementsAre("c-edge"));
+    EXPECT_EQ(get_view(index).findings.request_limits().at(0).status().state(),
+              wire::LEASE_STATE_WITHDRAWN);
+  }
+}
+
+TEST_F(ReflectionTest, UnprobedExitNeedsAnOrderForTheRequests) {
+  unprobed_ends_ = {"a-edge2@a"};
+  start_alliance();
+  expect_no_automatic_limit(wire::REQUEST_RISK_UNPROBED_EXIT);
+  override_link("c-edge", LinkOverride::MODE_ORDERED);
+  expect_request_links_throughout({}, 6s);
+  override_requests("c-edge", LinkOverride::MODE_ORDERED);
+  run_for(1s);
+  EXPECT_THAT(get_request_links(), ElementsAre("c-edge"));
+  EXPECT_FALSE(get_view().findings.request_limits().at(0).status().limit().is_forgery_proven());
+  override_requests("c-edge", LinkOverride::MODE_AUTOMATIC);
+  run_for(1s);
+  EXPECT_THAT(get_request_links(), IsEmpty());
+}
+
+TEST_F(ReflectionTest, LiftEndsTheLimit) {
+  start_alliance();
+  add_forged_requests();
+  alert_victim();
+  run_for(2s);
+  override_requests("c-edge", LinkOverride::MODE_LIFTED);
+  run_for(1s);
+  expect_request_links_throughout({}, 10s);
+}
+
+TEST_F(ReflectionTest, GapProvesNothingUntilItEnds) {
+  const Flow& queries = add_queries();
+  start_alliance();
+  kill_probe("a-edge@a");
+  expect_no_automatic_limit(wire::REQUEST_RISK_COVERAGE_GAP);
+  start_probe("a-edge@a");
+  run_for(8s);
+  EXPECT_THAT(get_request_links(), ElementsAre("c-edge"));
+  EXPECT_EQ(queries.dropped_count, 0);
+}
+
+TEST_F(ReflectionTest, PrefixOfTwoMembersProvesNothing) {
+  prefixes_of_d_ = {"198.18.0.0/20"};
+  start_alliance();
+  expect_no_automatic_limit(wire::REQUEST_RISK_MULTIHOMED);
+}
+
+TEST_F(ReflectionTest, DeclaredMultihomingProvesNothing) {
+  on_manager_start_ = [this](char member, int index) {
+    get_manager(member, index)
+        .get_incidents()
+        .set_prefix_settings({{.prefix = *parse_prefix("198.18.0.0/24"), .is_multihomed = true}});
+  };
+  start_alliance();
+  expect_no_automatic_limit(wire::REQUEST_RISK_MULTIHOMED);
+}
+
+TEST_F(ReflectionTest, SpooferAtTheVictimsMemberNeedsApproval) {
+  has_second_victim_link_ = true;
+  start_alliance();
+  expect_no_automatic_limit(wire::REQUEST_RISK_SENT_BY_MEMBER, {"a-victim2", "a-b", "b-edge"});
+}
+
+TEST_F(ReflectionTest, QueriesThatLeaveByAnotherUpstreamPreventTheLimit) {
+  add_queries({"c-edge", "b-c", "b-edge2"});
+  start_alliance();
+  expect_no_automatic_limit(wire::REQUEST_RISK_UNSEEN_QUERIES);
+}
+
+TEST_F(ReflectionTest, QueriesOfAnUndeclaredSiteOnTheSpoofersLinkPreventTheLimit) {
+  add_queries({"c-edge", "b-c", "b-edge2"}, {});
+  start_alliance();
+  expect_no_automatic_limit(wire::REQUEST_RISK_OTHER_REQUESTS);
+}
+
+TEST_F(ReflectionTest, LinkWithOnlyQueriesOfAnUndeclaredSiteIsNoEntry) {
+  port_ = 123;
+  Flow& queries = add_queries({"d-edge", "d-edge2"}, {});
+  queries.spec.payload_sizes.clear();
+  queries.spec.headers.payload_size = kForgedPayloadSize;
+  start_alliance();
+  add_forged_requests();
+  alert_victim();
+  run_for(1s);
+  expect_request_links_throughout({"c-edge"}, 10s);
+  EXPECT_THAT(get_links(get_reflection().entries()), ElementsAre("c-edge"));
+}
+
+TEST_F(ReflectionTest, QueriesOnTheSpoofersLinkPreventARuleThatMatchesThem) {
+  add_queries(kViaSpoofer);
+  start_alliance();
+  expect_no_automatic_limit(wire::REQUEST_RISK_SHARED_LINK);
+  EXPECT_TRUE(get_reflection().entries().at(0).is_forgery_proven());
+}
+
+TEST_F(ReflectionTest, QueriesOnTheSpoofersLinkAllowARuleThatSparesThem) {
+  const Flow& queries = add_queries(kViaSpoofer);
+  start_alliance();
+  add_forged_requests().spec.source_port = 80;
+  alert_victim();
+  run_for(4s);
+  expect_request_links_throughout({"c-edge"}, 20s);
+  EXPECT_EQ(queries.dropped_count, 0);
+}
+
+TEST_F(ReflectionTest, QueriesThatMoveToTheLimitedLinkEndTheLimit) {
+  Flow& queries = add_queries();
+  start_alliance();
+  add_forged_requests();
+  alert_victim();
+  run_for(20s);
+  ASSERT_THAT(get_request_links(), ElementsAre("c-edge"));
+  queries.path = kViaSpoofer;
+  run_for(6s);
+  expect_request_links_throughout({}, 20s);
+}
+
+TEST_F(ReflectionTest, RouterWideRuleMustSpareTheQueriesOnEveryLink) {
+  data_plane_traits_['c'] = {.is_router_wide = true, .features = kAllRuleFeatures};
+  add_queries({"a-victim", "a-edge", "c-edge2", "b-c", "b-edge2"});
+  start_alliance();
+  expect_no_automatic_limit(wire::REQUEST_RISK_SHARED_LINK);
+}
+
+TEST_F(ReflectionTest, StalledMirrorAtTheVictimHidesNoQuery) {
+  add_queries(kViaSpoofer);
+  start_alliance();
+  traffic_.hold_mirror("a-edge@a", true);
+  add_forged_requests();
+  alert_victim();
+  expect_request_links_throughout({}, 12s);
+}
+
+}  // namespace
+}  // namespace bifrost
