@@ -45,6 +45,18 @@ bool shows_abandoned_syns(const PlanInput& input, const SampleStream& stream,
   return max_client_pps < offered_pps / 2;
 }
 
+bool hides_retransmissions(const PlanInput& input, const SampleStream& stream,
+                           const ConfirmedEntry& entry, size_t group_index) {
+  const TrafficGroup& group = stream.found_groups[group_index];
+  const DirectedLink& link = entry.key.link;
+  if (stream.source != SampleSource::kVictim || !group.uses_handshakes ||
+      !input.leases.find_link_leases(link).empty()) {
+    return false;
+  }
+  const std::optional<LinkCount> count = input.counts.find_count(link, group.filter, input.now);
+  return count && bound_delivered_syn_pps(input, link) < count->offered_pps / 2;
+}
+
 bool fails_behind_other_rule(const PlanInput& input, const DirectedLink& link,
                              const TrafficGroup& group, const LinkTraffic& traffic) {
   constexpr uint32_t kMinIncompleteCount = 10;

@@ -12,8 +12,14 @@ namespace bifrost {
 bool shows_abandoned_syns(const PlanInput& input, const SampleStream& stream,
                           const ConfirmedEntry& entry, size_t group_index);
 
-// The same bias on the link of another incident's SYN rule. True if the link is above its ceiling,
-// and more of its handshakes fail than those of clients do.
+// True if most of the link's SYNs are dropped before the victim, whose samples `stream` has.
+// Clients then retransmit, which raises the link's count, and the samples are too sparse to show
+// that.
+bool hides_retransmissions(const PlanInput& input, const SampleStream& stream,
+                           const ConfirmedEntry& entry, size_t group_index);
+
+// The bias of classes on the link of another incident's SYN rule. True if the link is above its
+// ceiling, and more of its handshakes fail than those of clients do.
 bool fails_behind_other_rule(const PlanInput& input, const DirectedLink& link,
                              const TrafficGroup& group, const LinkTraffic& traffic);
 

@@ -196,7 +196,9 @@ LinkTraffic build_traffic(const PlanInput& input, const LeaseIndex& lease_index,
                           input.leases.find_link_leases(entry.key.link).empty();
   // The counts are current, so the clients that raise the ceiling of ACKs must be too.
   bool has_clients = false;
-  const auto get_link = [](const ConfirmedEntry& each) -> auto& { return each.key.link; };
+  const auto get_link = [](const ConfirmedEntry& each) -> auto& {
+    return each.key.link;
+  };
   for (const ConfirmedEntry& own : std::ranges::equal_range(input.streams.front()->found.entries,
                                                             entry.key.link, {}, get_link)) {
     if (own.traffic.empty()) continue;
@@ -208,6 +210,7 @@ LinkTraffic build_traffic(const PlanInput& input, const LeaseIndex& lease_index,
   if (stream.source == SampleSource::kOffered && !has_clients) {
     traffic.expected_handshake_count = INFINITY;
   }
+  traffic.has_retransmissions |= hides_retransmissions(input, stream, entry, group_index);
   if (shows_abandoned_syns(input, stream, entry, group_index)) {
     traffic.expected_handshake_count = INFINITY;
     traffic.has_retransmissions = false;

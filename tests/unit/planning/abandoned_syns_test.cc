@@ -47,6 +47,16 @@ TEST_F(AbandonedSynTest, VictimWithoutSamplesShowsNothing) {
   EXPECT_FALSE(shows_flood(false));
 }
 
+TEST_F(AbandonedSynTest, VictimsSamplesCannotShowRetransmissionsOfDroppedSyns) {
+  stream_.found_groups = {{.filter = syns_, .plain_filter = syns_, .uses_handshakes = true}};
+  const ConfirmedEntry entry{.key = {kEdge}, .groups = std::vector<GroupEvidence>(1)};
+  set_count({kEdge, syns_}, 450, 320);
+  delivered_.pps = 44;
+  EXPECT_TRUE(hides_retransmissions(get_input(), stream_, entry, 0));
+  delivered_.pps = 450;
+  EXPECT_FALSE(hides_retransmissions(get_input(), stream_, entry, 0));
+}
+
 TEST_F(AbandonedSynTest, FewerFailuresShowAFloodBehindAnotherIncidentsRule) {
   LinkTraffic traffic{.complete_count = 300,
                       .incomplete_count = 50,

@@ -47,6 +47,7 @@ void PlanningTest::add_traffic(const DirectedLink& link, size_t group_index, dou
                                    .oldest_time = now_,
                                    .newest_time = now_,
                                    .traffic = std::vector<LinkTraffic>(group_count),
+                                   .own_traffic = std::vector<LinkTraffic>(group_count),
                                    .detour_traffic = std::vector<LinkTraffic>(group_count),
                                    .groups = std::vector<GroupEvidence>(group_count)});
   }
