@@ -12,7 +12,7 @@ constexpr std::array kBackgroundVectors = {
     wire::VECTOR_UDP,     wire::VECTOR_UDP,     wire::VECTOR_TCP_SYN, wire::VECTOR_DNS_RESPONSE};
 // A link's most popular destinations are in members' prefixes, up to this many per member.
 constexpr size_t kDestinationsPerMember = 16;
-constexpr double kDestinationZipfExponent = 0.8;
+constexpr size_t kMaxPopularAddressCount = 64;
 constexpr Prefix kNonMemberPrefix{{.bytes = {240}}, 4};
 
 Prefix to_host_prefix(const IpAddress& address) {
@@ -62,7 +62,12 @@ BackgroundSource::BackgroundSource(const Scenario& scenario, const LinkSpec& lin
       seed_(derive_seed(~scenario.seed, 2 * scenario.link_indexes.at(link.id) + is_from_first_end)),
       random_(seed_),
       pps_(pps),
+      max_rank_root_(std::pow(scenario.background_destination_count + 1.0, 0.2)),
       excluded_(list_excluded_prefixes(scenario, link)) {
+  while (popular_addresses_.size() <
+         std::min<size_t>(scenario.background_destination_count, kMaxPopularAddressCount)) {
+    popular_addresses_.push_back(derive_address(popular_addresses_.size()));
+  }
   const double occupied_fraction =
       1 - std::exp(-1.0 * scenario.background_destination_count / kDestinationSlotCount);
   for (const IpAddress& address : collisions) {
@@ -73,17 +78,23 @@ BackgroundSource::BackgroundSource(const Scenario& scenario, const LinkSpec& lin
   }
 }
 
+// This is Random::draw_zipf() for the exponent 0.8, without its two calls of std::pow().
 Prefix BackgroundSource::draw_destination() {
-  const size_t rank =
-      random_.draw_zipf(scenario_.background_destination_count, kDestinationZipfExponent);
+  const double root = random_.draw_uniform(1, max_rank_root_);
+  const size_t rank = std::min<size_t>(root * root * root * root * root,
+                                       scenario_.background_destination_count) - 1;
+  return to_host_prefix(rank < popular_addresses_.size() ? popular_addresses_[rank]
+                                                         : derive_address(rank));
+}
+
+IpAddress BackgroundSource::derive_address(size_t rank) const {
   Random random(derive_seed(seed_, rank));
   const std::vector<NetworkSpec>& networks = scenario_.networks;
   const std::vector<Prefix>& prefixes = networks[random.draw_zipf(networks.size(), 1)].prefixes;
   const bool is_member = rank < kDestinationsPerMember * networks.size() && !prefixes.empty();
   const IpAddress address =
       draw_address(is_member ? random.draw_element(prefixes) : Prefix(), random);
-  return to_host_prefix(excluded_.contains(address) ? draw_address(kNonMemberPrefix, random)
-                                                    : address);
+  return excluded_.contains(address) ? draw_address(kNonMemberPrefix, random) : address;
 }
 
 void BackgroundSource::append_frames(double elapsed_s, WallTime now, std::string& pcap_stream) {

@@ -26,12 +26,15 @@ class BackgroundSource {
 
  private:
   Prefix draw_destination();
+  IpAddress derive_address(size_t rank) const;
 
   const Scenario& scenario_;
   const uint64_t seed_;
   Random random_;
   double pps_;
+  double max_rank_root_;
   PrefixSet excluded_;
+  std::vector<IpAddress> popular_addresses_;  // By rank.
   std::vector<IpAddress> collisions_;
   double due_count_ = 0;
   double collision_age_s_ = 1;
