@@ -42,8 +42,11 @@ CpuAssignment assign_cpus(std::vector<const NetworkLayout*> networks, const CpuL
                            [](const NetworkLayout* network) { return network->links.size(); });
   size_t link_count = 0;
   for (const NetworkLayout* network : networks) link_count += network->links.size();
+  const auto is_hub_size = [&](size_t count) {
+    return count * networks.size() > kHubLinkFactor * link_count;
+  };
   const auto is_hub = [&](const NetworkLayout* network) {
-    return network->links.size() * networks.size() > kHubLinkFactor * link_count;
+    return is_hub_size(network->links.size());
   };
   double hub_share = 0;
   for (const NetworkLayout* network : networks) {
@@ -58,10 +61,13 @@ CpuAssignment assign_cpus(std::vector<const NetworkLayout*> networks, const CpuL
   for (const NetworkLayout* network : networks) {
     assignment.routers[network->asn] = is_hub(network) ? hub_cpus : other_cpus;
     for (const NodeLayout* node : network->list_nodes()) {
-      const bool uses_hub_cpus = is_hub(network) && node->id.role != Role::kProbe;
+      const size_t served_link_count = node->id.role == Role::kProbe
+                                           ? network->list_served_probes(*node).size()
+                                           : network->links.size();
+      const bool uses_hub_cpus = is_hub_size(served_link_count);
       assignment.daemons[node->id] = uses_hub_cpus ? hub_cpus : other_cpus;
-      if (!uses_hub_cpus || node->id.role != Role::kManager) continue;
-      const double link_ratio = 1.0 * networks.front()->links.size() / network->links.size();
+      if (!uses_hub_cpus || node->id.role == Role::kEnforcer) continue;
+      const double link_ratio = 1.0 * networks.front()->links.size() / served_link_count;
       assignment.nice_increments[node->id] = int(std::log(link_ratio) / std::log(kNiceStepRatio));
     }
   }

@@ -1,6 +1,6 @@
 // With hundreds of runnable processes per core, a hub's manager gets the same share as any other,
-// although most requests pass through it. A dense lab therefore reserves CPUs for the managers and
-// routers of hubs. See journal/match-forwarding.md.
+// although most requests pass through it. A dense lab therefore reserves CPUs for the routers,
+// managers and shared probes of hubs. See journal/match-forwarding.md.
 #pragma once
 
 #include <sys/types.h>
@@ -14,7 +14,7 @@ using CpuList = std::vector<int>;
 struct CpuAssignment {
   std::map<Asn, CpuList> routers;
   std::map<NodeId, CpuList> daemons;
-  // Divide the hubs' CPUs among their managers in proportion to their links.
+  // Divide the hubs' CPUs among their managers and probes in proportion to their links.
   std::map<NodeId, int> nice_increments;
 };
 
