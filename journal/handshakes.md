@@ -50,3 +50,12 @@ rank, which is 3.7% of a core instead of 2.5%. Vector code for the rank and the 
 | No ceiling entries for single samples, admission to a full profile by weight, an inlined ACK loop | `hosting_2m` from 25 to 51 Mpps |
 | TCP flags as bit sets, by AVX2 blends, instead of an index list | From 2.9% to 1.2% of the profile of `victim_45m` |
 | Two passes, so that no store has a late address | None; the sample ring got slower. I had guessed at disabled speculative store bypass, which was enabled. The loops are bound by their instruction count |
+
+## Clients behind a downstream rule
+
+In `early` 310004013, a rule on an outbound link dropped nine tenths of an innocent link's SYNs. Its clients retransmitted, so its count tripled and
+passed its ceiling. The victim had 20 of its samples, none with an outcome and no two of one connection, so the link looked like a flood with hidden
+answers. The mistake was to read "no retransmission among the samples" as "no retransmission": a pair shows only if both SYNs are samples.
+
+When under half of a link's count reaches the victim, its SYNs now count as retransmitted, whatever dropped them. The rate test then needs 8 times the earlier
+peak, which is below L4's 10. A flood below that is still found by the test for abandoned SYNs, whose samples come from before the rule.

@@ -139,19 +139,19 @@ void add_directory_option(CLI::App& command, LabOptions& options) {
   command.add_option("--directory", options.directory, "Directory of the lab's files")->required();
 }
 
-void add_owner_option(CLI::App& command, LabOptions& options) {
+void add_local_options(CLI::App& command, LabOptions& options) {
+  add_directory_option(command, options);
+  command.add_option("--program", options.program_file, "Run the daemons of this bifrost program")
+      ->check(CLI::ExistingFile);
   command.add_option("--owner-pid", options.owner_pid, "Stop the lab when this process ends");
 }
 
 void add_start_options(CLI::App& command, LabOptions& options) {
-  add_directory_option(command, options);
+  add_local_options(command, options);
   CLI::Option* hosts =
       command.add_option("--hosts", options.hosts_file, "Host list of a multi-host lab");
   hosts->needs(
       command.add_option("--host", options.host, "This host's name in the list")->needs(hosts));
-  command.add_option("--program", options.program_file, "Run the daemons of this bifrost program")
-      ->check(CLI::ExistingFile);
-  add_owner_option(command, options);
 }
 
 CLI::App& add_scenario_command(CLI::App& app, const char* name, const char* description,
@@ -172,8 +172,7 @@ void add_lab_commands(CLI::App& app, Arguments& arguments) {
   set_command_action(down, [&options] { return stop_lab(options.directory); });
 
   CLI::App& run = add_scenario_command(app, "run", "Start, play, check and stop a lab", options);
-  add_directory_option(run, options);
-  add_owner_option(run, options);
+  add_local_options(run, options);
   run.add_flag("--keep", arguments.keeps_running, "Leave the lab running afterward");
   run.add_flag("--json", arguments.prints_json, "Print the report as JSON");
   set_command_action(run, [&arguments]() -> Result<> {

@@ -7,6 +7,7 @@ import random
 import resource
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -49,6 +50,24 @@ def test_floods_of_every_vector_and_both_families_are_limited(run_lab):
     rules = lab.read_history("rule", action="install")
     assert len({rule["vector"] for rule in rules}) == 8
     assert any(":" in rule["destination"] for rule in rules)
+
+
+def test_report_shows_a_late_router_and_the_daemons_activity(start_lab):
+    scenario = make_chain(duration_s=7, flows=[make_flood()], alerts=[make_alert()])
+    lab = start_lab({**scenario, "round_trip_ms": 20})
+    router_pid = json.loads((lab.directory / "cluster.json").read_text())["networks"][0]["router_pid"]
+    os.kill(router_pid, signal.SIGSTOP)
+    time.sleep(1)
+    os.kill(router_pid, signal.SIGCONT)
+    wait_until(lambda: lab.read_history("end"))
+
+    files = [lab.directory / "state" / "scenario.json", lab.directory / "history.jsonl"]
+    command = [BIN_DIRECTORY / "bifrost-lab", "check", "--json", *files]
+    timing = json.loads(subprocess.run(command, capture_output=True).stdout)["timing"]
+    assert timing["lab_late"]
+    assert timing["max_tick_delay_s"] > 0.7
+    assert timing["roles"]["manager"]["cpu_s"] > 0
+    assert timing["roles"]["manager"]["sent_bytes"] > 0
 
 
 def test_run_fails_when_a_deadline_is_missed(create_lab):
