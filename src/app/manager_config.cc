@@ -10,6 +10,7 @@
 #include "app/prefix_config.h"
 #include "common/enum_names.h"
 #include "common/text.h"
+#include "evidence/false_match_bound.h"
 
 namespace bifrost {
 namespace {
@@ -101,11 +102,16 @@ Result<ManagerConfig> parse_manager_config(const TomlTable& root) {
 
   const auto probe_names = read_own_nodes(root, "probes", Role::kProbe, config);
   std::set<LinkId> link_ids;
+  size_t probed_link_count = 0;
   std::set<std::pair<Asn, std::string>> circuits;
   for (const TomlTable& table : root.get_tables("links")) {
     Link& link = config.links.emplace_back(read_link(table, local_asn, enforcer_names));
     if (!link.circuit_id.empty() && !circuits.emplace(link.peer_asn, link.circuit_id).second) {
       table.reject_value("circuit_id", "another link with this peer_asn has the same circuit_id");
+    }
+    if (link.probe && ++probed_link_count == kMaxMemberLinkCount + 1) {
+      table.reject_value("id", fmt::format("a member may have at most {} links with a probe",
+                                           kMaxMemberLinkCount));
     }
     if (!link_ids.insert(link.id).second) {
       table.reject_value("id", fmt::format("link {} is listed twice", link.id));

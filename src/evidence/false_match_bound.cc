@@ -26,6 +26,14 @@ double compute_false_match_bound(uint32_t match_count, double expected_false_mat
                     1.0);
 }
 
+EvidenceTest EvidenceTest::scale_to_alliance(size_t member_count) const {
+  const double alliance_link_count = 2.0 * kMaxMemberLinkCount * double(member_count);
+  EvidenceTest test = *this;
+  test.directed_link_count *=
+      std::max(1.0, alliance_link_count / EvidenceTest().directed_link_count);
+  return test;
+}
+
 bool EvidenceTest::is_confirmed(uint32_t match_count, double expected_false_matches) const {
   if (match_count < min_match_count) return false;
   const double bound = compute_false_match_bound(match_count, expected_false_matches);

@@ -4,9 +4,12 @@ namespace bifrost {
 
 LinkConfirmer::LinkConfirmer(const EvidenceWindow& window, const EvidenceTest& test)
     : rounds_(window.get_rounds()), test_(test) {
+  size_t member_count = 0;
   for (const EvidenceWindow::Round& round : rounds_) {
+    member_count = std::max(member_count, round.result->get_roster_member_count());
     for (const uint64_t hash : round.result->get_input_hashes()) ++input_counts_[hash];
   }
+  test_ = test.scale_to_alliance(member_count);
 }
 
 std::optional<Confirmation> LinkConfirmer::confirm_link(

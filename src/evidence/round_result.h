@@ -108,6 +108,10 @@ class RoundResult {
   bool is_preliminary() const { return is_preliminary_; }
   void set_preliminary(bool is_preliminary) { is_preliminary_ = is_preliminary; }
 
+  // Of the origin's roster. The evidence test grows stricter with it.
+  size_t get_roster_member_count() const { return roster_member_count_; }
+  void set_roster_member_count(size_t count) { roster_member_count_ = count; }
+
   Asn get_origin() const { return origin_; }
   const WeightedSamples& get_samples() const { return samples_; }
   size_t get_sample_count() const { return input_hashes_.size(); }
@@ -134,6 +138,7 @@ class RoundResult {
   Asn origin_;
   TimePoint query_time_ = TimePoint::min();
   bool is_preliminary_ = false;
+  size_t roster_member_count_ = 0;
   WeightedSamples samples_;
   std::vector<uint64_t> input_hashes_;
   std::vector<uint32_t> first_equal_samples_;  // Index of the first sample with the same input.

@@ -112,15 +112,16 @@ std::optional<EvidenceTest> EvidenceChecker::reserve_evaluation(const Lease& lea
 
 void EvidenceChecker::check_evidence(const Lease& lease, const wire::SampleBatch& samples,
                                      const TimeEstimate& reference, size_t replica_count,
-                                     Callback on_done) {
+                                     size_t member_count, Callback on_done) {
   if (const auto view = SampleBatchView::create(samples); !view) {
     return on_done(refuse_lease(lease, wire::REFUSAL_INVALID, view.error().message));
   }
-  const std::optional<EvidenceTest> test = reserve_evaluation(lease, replica_count);
+  std::optional<EvidenceTest> test = reserve_evaluation(lease, replica_count);
   if (!test) {
     return on_done(refuse_lease(lease, wire::REFUSAL_BUSY,
                                 "the requester has used its evidence evaluations for this link"));
   }
+  test = test->scale_to_alliance(member_count);
 
   const auto link = std::ranges::find(probes_.get_links(), lease.match.link, &Link::id);
   if (link != probes_.get_links().end() && link->is_sampled && probes_.get_flow_source() != nullptr)

@@ -20,11 +20,12 @@ class EvidenceChecker {
 
   EvidenceChecker(const Clock& clock, ProbeClient& probes) : clock_(clock), probes_(probes) {}
 
-  // The member's `replica_count` managers share kMaxEvaluationsPerHour equally. For an outbound
-  // limit, only samples that arrived on an unprobed link count. `on_done` runs once, possibly
-  // during the call.
+  // The member's `replica_count` managers share kMaxEvaluationsPerHour equally, and the roster has
+  // `member_count` members. For an outbound limit, only samples that arrived on an unprobed link
+  // count. `on_done` runs once, possibly during the call.
   void check_evidence(const Lease& lease, const wire::SampleBatch& samples,
-                      const TimeEstimate& reference, size_t replica_count, Callback on_done);
+                      const TimeEstimate& reference, size_t replica_count, size_t member_count,
+                      Callback on_done);
 
  private:
   struct EvaluationBudget {

@@ -104,6 +104,7 @@ void LimitHandler::handle_limit(const IncomingRequest& request, const wire::Limi
   }
   command.mutable_grant()->set_has_evidence(true);
   evidence_.check_evidence(*lease, limit.evidence(), request.reference, get_replica_count_(),
+                           roster->get_members().size(),
                            [this, command, on_done](const auto& confirmed) {
                              if (!confirmed) return on_done(confirmed.error());
                              grant_lease(*confirmed, command, on_done);

@@ -66,6 +66,7 @@ struct HeaderConfirmer::Batch {
   Asn local_asn;
   TrafficFilter filter;
   TimePoint query_time;
+  size_t roster_member_count = 0;
   std::set<Asn> members;  // Those that answered.
   WeightedSamples headers;
   std::vector<HeaderRange> ranges;
@@ -95,8 +96,9 @@ struct HeaderConfirmer::Batch {
 void HeaderConfirmer::record_outcome(const RoundOutcome& outcome) {
   if (!outcome.has_headers || (outcome.flow_links.empty() && evidence_.links.empty())) return;
   select_victim_links(*outcome.result);
-  const auto batch = std::make_shared<Batch>(
-      Batch{outcome.result->get_origin(), outcome.filters->front(), outcome.query_time});
+  const auto batch =
+      std::make_shared<Batch>(Batch{outcome.result->get_origin(), outcome.filters->front(),
+                                    outcome.query_time, outcome.result->get_roster_member_count()});
   batch->headers.error_before = kMaxSflowDelay;
   batch->headers.error_after = kMaxPathDelay;
   for (const Asn asn : outcome.reports | std::views::keys) batch->members.insert(asn);
@@ -172,6 +174,7 @@ void HeaderConfirmer::finish_lookup(const Batch& batch) {
   std::shared_ptr<const HeaderLookup> lookup;
   if (!batch.matches.links().empty()) {
     const auto result = std::make_shared<RoundResult>(batch.local_asn, batch.headers);
+    result->set_roster_member_count(batch.roster_member_count);
     result->add_answer(batch.local_asn, batch.matches);
     lookup = std::make_shared<HeaderLookup>(result);
   }

@@ -44,6 +44,7 @@ void RoundSender::start_round(RoundRequest request, const WeightedSamples& sampl
   static auto& round_counter = get_counter("incident_rounds_total", "Alliance-wide rounds.");
   static auto& sample_counter = get_counter("incident_samples_total", "Samples sent in rounds.");
   auto result = std::make_shared<RoundResult>(local_asn_, samples);
+  result->set_roster_member_count(roster_.get()->get_members().size());
   request.is_alliance_wide = true;
   for (const Member& member : roster_.get()->get_members()) {
     request.members.insert(request.members.end(), member.asn);

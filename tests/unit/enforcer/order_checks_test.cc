@@ -256,6 +256,17 @@ TEST_F(OrderChecksTest, StartupEvaluationRefusesACountThatARegularOneConfirms) {
   EXPECT_EQ(place_order(make_order("198.18.0.1", match_count)).state(), wire::LEASE_STATE_ACTIVE);
 }
 
+TEST_F(OrderChecksTest, LargerAllianceNeedsMoreMatches) {
+  std::vector<Member> members = roster_.get()->get_members();
+  while (members.size() < 5000) members.push_back({.asn = {uint32_t(100'000 + members.size())}});
+  roster_.set(make_test_roster(members));
+  probes_.expected_false_matches = 1;
+  start_member();
+  EXPECT_EQ(place_order(make_order("198.18.0.1", 22)).refusal(),
+            wire::REFUSAL_INSUFFICIENT_EVIDENCE);
+  EXPECT_EQ(place_order(make_order("198.18.0.1", 23)).state(), wire::LEASE_STATE_ACTIVE);
+}
+
 class JoinedMemberTest : public OrderChecksTest {
  protected:
   void SetUp() override {

@@ -21,6 +21,7 @@ class EntriesTest : public testing::Test {
     for (const uint32_t id : bucket_ids)
       add_matches(result, id, make_range(0, packet_numbers.size()));
     const auto round = make_round(packet_numbers, TimePoint(time));
+    round->set_roster_member_count(roster_member_count_);
     round->add_answer(Asn{2}, answer);
     window_.add_round(round);
     const std::vector<ConfirmedEntry> entries = get_entries();
@@ -98,6 +99,7 @@ class EntriesTest : public testing::Test {
 
   EvidenceWindow window_;
   double probe_expected_count_ = 0.01;
+  size_t roster_member_count_ = 2;
 };
 
 TEST_F(EntriesTest, AccumulatesWithinEvidenceWindow) {
@@ -303,6 +305,14 @@ TEST_F(EntriesTest, BacklogOfAMirrorIsNoUnprobedEntry) {
   EXPECT_EQ(get_entries().size(), 2);
   add_departures(0s, 0);
   EXPECT_EQ(get_entries().at(0).key.link.id.value, "outbound");
+}
+
+TEST_F(EntriesTest, LargerAllianceNeedsMoreMatches) {
+  probe_expected_count_ = 1;
+  EXPECT_EQ(add_round(make_range(0, 20), {1}), 20);
+  roster_member_count_ = 5000;
+  EXPECT_EQ(add_round(make_range(20, 2), {1}), 0);
+  EXPECT_EQ(add_round(make_range(22, 1), {1}), 23);
 }
 
 }  // namespace

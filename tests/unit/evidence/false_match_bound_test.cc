@@ -38,5 +38,14 @@ TEST(FalseMatchBoundTest, InvalidExpectationConfirmsNothing) {
   }
 }
 
+TEST(FalseMatchBoundTest, CoversEveryLinkThatTheRosterAllows) {
+  const std::map<size_t, uint32_t> required_counts = {{2, 20}, {8, 20}, {40, 21}, {5000, 23}};
+  for (const auto& [member_count, match_count] : required_counts) {
+    const EvidenceTest test = EvidenceTest().scale_to_alliance(member_count);
+    EXPECT_GE(test.directed_link_count, 2 * kMaxMemberLinkCount * member_count);
+    EXPECT_EQ(test.get_required_match_count(1), match_count);
+  }
+}
+
 }  // namespace
 }  // namespace bifrost
