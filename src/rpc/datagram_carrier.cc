@@ -72,6 +72,20 @@ std::optional<Duration> DatagramCarrier::send_datagrams(SegmentScheduler* outgoi
   return std::max(path.round_interval / 4, kSendInterval);
 }
 
+void DatagramCarrier::send_single_copies(SegmentScheduler& outgoing,
+                                         const ReassemblyBuffer& incoming, TimePoint now) {
+  const SegmentScheduler::PathState path{.round_interval = path_.get_state(now).round_interval};
+  wire::Datagram datagram = make_datagram(incoming);
+  while (outgoing.start_rounds(path, now) > 0) {
+    while (const auto segment = outgoing.take_segment(now)) {
+      if (!port_.reserve_datagram()) return;
+      datagram.set_offset(segment->offset);
+      datagram.mutable_ciphertext()->assign(segment->bytes);
+      send_datagram(datagram, now);
+    }
+  }
+}
+
 void DatagramCarrier::send_reset() {
   if (phase_ == Phase::kAccepting) return;
   wire::Datagram datagram;

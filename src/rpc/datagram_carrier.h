@@ -29,6 +29,9 @@ class DatagramCarrier {
   // Returns the delay until the next call is useful, or nullopt if that needs new data or input.
   std::optional<Duration> send_datagrams(SegmentScheduler* outgoing,
                                          const ReassemblyBuffer& incoming, TimePoint now);
+  // Sends one copy of each byte that has had none, outside the connection's rate.
+  void send_single_copies(SegmentScheduler& outgoing, const ReassemblyBuffer& incoming,
+                          TimePoint now);
   void send_reset();
 
   DatagramPath& get_path() { return path_; }

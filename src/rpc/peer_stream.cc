@@ -17,7 +17,7 @@ constexpr size_t kMinLargeWriteBytes = 12'000;
 constexpr Duration kMinSlowStartQuietTime = 1s;
 // Slow start costs little on a shorter path, and a larger backlog is no single query.
 constexpr Duration kMinBypassRoundTrip = 5ms;
-constexpr uint64_t kMaxBypassBytes = 256 << 10;
+constexpr uint64_t kMaxBypassBytes = 160 << 10;
 // The checks of all streams share their wakeups.
 constexpr Duration kTcpCheckAlignment = 20ms;
 
@@ -182,7 +182,6 @@ void PeerStream::update_stream() {
       is_update_scheduled_ ? loop_.schedule(next_time - now, [this] { update_stream(); }) : Timer();
 }
 
-// Sends each undelivered segment in one datagram. A second round would start after a round trip.
 void PeerStream::bypass_slow_start(TimePoint now) {
   if (!carrier_ || sends_datagrams(now)) return;
   const TcpStream::SendProgress progress = tcp_->get_send_progress();
@@ -194,7 +193,7 @@ void PeerStream::bypass_slow_start(TimePoint now) {
   static auto& bypasses = get_counter("rpc_slow_start_bypasses_total",
                                       "Large writes that datagrams carried past TCP's slow start.");
   bypasses.Increment();
-  datagram_end_time_ = now + *min_tcp_round_trip_;
+  carrier_->send_single_copies(outgoing_, incoming_, now);
 }
 
 void PeerStream::record_progress(const TcpStream::SendProgress& progress) {

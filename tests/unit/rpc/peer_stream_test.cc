@@ -33,7 +33,9 @@ class StallingTcpStream final : public TcpStream {
   SendProgress get_send_progress() const override {
     return {.undelivered_bytes = undelivered_bytes_,
             .has_segments_in_flight = undelivered_bytes_ > 0 && !is_window_full,
-            .round_trip = 2 * kOneWayDelay};
+            .round_trip = 2 * kOneWayDelay,
+            .unsent_bytes = is_in_slow_start ? unsent.size() : 0,
+            .send_age = send_age};
   }
   size_t get_queued_bytes() const override { return unsent.size(); }
   void set_reading_paused(bool /*is_paused*/) override {}
@@ -45,6 +47,8 @@ class StallingTcpStream final : public TcpStream {
   std::string unsent;
   bool is_stalled = false;
   bool is_window_full = false;
+  bool is_in_slow_start = false;
+  Duration send_age = Duration::max();
 
  private:
   SimulatedLoop& loop_;
@@ -177,6 +181,37 @@ TEST_F(PeerStreamTest, HealthyStreamSendsNoDatagram) {
     loop_.run_for(1ms * (random_() % 200));
   }
   EXPECT_THAT(neighbor_.sent_datagrams, testing::IsEmpty());
+}
+
+TEST_F(PeerStreamTest, LargeWriteBypassesSlowStartOncePerQuietTime) {
+  connect_by_tcp();
+  neighbor_.tcp->is_stalled = neighbor_.tcp->is_in_slow_start = true;
+  EXPECT_TRUE(transfer_bytes(neighbor_, victim_, 65'000, 2 * kOneWayDelay));
+  neighbor_.tcp->send_backlog();
+  loop_.run_for(500ms);
+  EXPECT_LT(neighbor_.count_sent_bytes(), 75'000);
+  EXPECT_FALSE(transfer_bytes(neighbor_, victim_, 65'000, 2 * kOneWayDelay));
+}
+
+TEST_F(PeerStreamTest, BytesThatTheKernelSentLateAreNoStall) {
+  connect_by_tcp();
+  ASSERT_TRUE(transfer_bytes(neighbor_, victim_, 100, kOneWayDelay));
+  loop_.run_for(1s);
+  neighbor_.tcp->is_stalled = true;
+  neighbor_.tcp->send_age = 10ms;
+  EXPECT_FALSE(transfer_bytes(neighbor_, victim_, 1000, 150ms));
+  EXPECT_TRUE(run_until([&] { return victim_.input.size() == 1100; }, 150ms));
+}
+
+TEST_F(PeerStreamTest, NextPeriodicWriteDetectsAStall) {
+  connect_by_tcp();
+  loop_.run_for(1s);
+  congest_victim(0);
+  neighbor_.stream->write_periodic("a");
+  loop_.run_for(500ms);
+  EXPECT_THAT(neighbor_.sent_datagrams, testing::IsEmpty());
+  neighbor_.stream->write_periodic("b");
+  EXPECT_TRUE(run_until([&] { return victim_.input == "ab"; }, 2 * kOneWayDelay));
 }
 
 TEST_F(PeerStreamTest, FrozenPeerGetsNoDatagram) {
