@@ -292,5 +292,36 @@ TEST(SnapshotDatabaseTest, KeepsEachLinksFilesAndReplacesACorruptDatabase) {
   EXPECT_TRUE(open_link("b")->list_files().value().empty());
 }
 
+TEST_F(MultiLinkProbeTest, LinksOfOneProbeShareALookupMessage) {
+  add_link(probes_[0], "further");
+  std::vector<Link> links;
+  for (const char* id : {"single", "further"}) {
+    links.push_back({.id = {id}, .probe = Endpoint{}, .probe_names = {"first"}});
+  }
+  pool_.set_links(links);
+  loop_.run_for(2s);
+  std::vector<Sample> samples = record_packets(0, make_packets(2), "single");
+  std::ranges::copy(record_packets(0, make_packets(3), "further"), std::back_inserter(samples));
+  auto request = make_request<wire::LookupRequest>(samples);
+  request.set_timeout_ms(500);
+  int message_count = 0;
+  network_.set_interceptor([&](const NodeId&, const NodeId&, wire::Envelope& message) {
+    message_count += message.has_lookup_request() ? 1 : 0;
+    return true;
+  });
+  std::map<std::string, std::vector<uint32_t>> matches;
+  std::vector<std::pair<LinkId, ProbeClient::Callback<wire::LookupResponse>>> calls;
+  for (const Link& link : links) {
+    calls.emplace_back(link.id, [&, id = link.id.value](Result<wire::LookupResponse> response) {
+      matches[id] = decode_index_set(response.value().results(0).matches(0).samples(), 5).value();
+    });
+  }
+  pool_.request_lookups(calls, request, 1s);
+  loop_.run_for(1s);
+  EXPECT_EQ(message_count, 1);
+  EXPECT_THAT(matches["single"], testing::ElementsAre(0, 1));
+  EXPECT_THAT(matches["further"], testing::ElementsAre(2, 3, 4));
+}
+
 }  // namespace
 }  // namespace bifrost

@@ -85,6 +85,19 @@ class QueryResponderTest : public testing::Test {
     return lookup_count_ > previous_count;
   }
 
+  wire::SurveyVerdict run_unsigned_survey() {
+    auto request = std::make_shared<wire::Request>();
+    const Sample sample{build_digest_input({.destination = kVictim}), loop_.now()};
+    *request->mutable_query()->mutable_samples() =
+        encode_sample_batch({&sample, 1}, loop_.now(), 1s, 1s);
+    request->mutable_query()->set_is_survey(true);
+    std::optional<wire::SurveyVerdict> result;
+    responder_.handle_surveys({{.request = {kAsn, request, {loop_.now()}},
+                                .reply = [&](wire::SurveyVerdict verdict) { result = verdict; }}});
+    loop_.run_for(2s);
+    return result.value();
+  }
+
   std::string get_unreached_reason() const {
     UnreachedTracker tracker;
     tracker.add_answer(kAsn, answers_.at(answers_.size() - 1), loop_.wall_now());
@@ -463,6 +476,35 @@ TEST_F(QueryResponderTest, RestartKeepsPeerJoinVersion) {
   const ProbePool restarted_probes(loop_, restarted_network.get_transport(kManager),
                                    restarted_roster, {make_member_link("3b", 3, "")});
   EXPECT_EQ(restarted_probes.get_links().back().peer_join_version, 2);
+}
+
+TEST_F(QueryResponderTest, UnsignedSurveyDeclaresUnprobedLinks) {
+  const Link probed{.id = {"edge"}, .probe = Endpoint{}};
+  EXPECT_EQ(run_unsigned_survey(), wire::SURVEY_VERDICT_NEEDS_SIGNED_SURVEY);
+  probes_.set_links({probed, {.id = {"port"}, .kind = wire::LINK_KIND_IXP}, {.id = {"transit"}}});
+  EXPECT_EQ(run_unsigned_survey(), wire::SURVEY_VERDICT_ABSENT_WITH_UNPROBED_IXP);
+  probes_.set_links({probed, {.id = {"transit"}}});
+  EXPECT_EQ(run_unsigned_survey(), wire::SURVEY_VERDICT_ABSENT_WITH_UNPROBED_EDGE);
+  probes_.set_links({probed});
+  EXPECT_EQ(run_unsigned_survey(), wire::SURVEY_VERDICT_ABSENT);
+  EXPECT_EQ(lookup_count_, 0);
+}
+
+TEST_F(QueryResponderTest, UnsignedSurveyNeedsSamplesAfterTrafficOrAGap) {
+  add_bucket(kVictim, 0s);
+  EXPECT_EQ(run_unsigned_survey(), wire::SURVEY_VERDICT_NEEDS_SAMPLES);
+  loop_.run_for(10s);
+  summary_.Clear();
+  EXPECT_NE(run_unsigned_survey(), wire::SURVEY_VERDICT_NEEDS_SAMPLES);
+  summary_.add_gaps()->set_start_age_ms(500);
+  EXPECT_EQ(run_unsigned_survey(), wire::SURVEY_VERDICT_NEEDS_SAMPLES);
+}
+
+TEST_F(QueryResponderTest, UnsignedSurveyNeedsSamplesWithoutASummary) {
+  network_.set_interceptor([](const NodeId&, const NodeId&, wire::Envelope&) { return false; });
+  EXPECT_EQ(run_unsigned_survey(), wire::SURVEY_VERDICT_NEEDS_SAMPLES);
+  network_.disconnect(kManager, kProbe);
+  EXPECT_EQ(run_unsigned_survey(), wire::SURVEY_VERDICT_NEEDS_SAMPLES);
 }
 
 }  // namespace

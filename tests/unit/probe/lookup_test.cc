@@ -176,6 +176,28 @@ TEST_F(LookupTest, GapInASummarizedIntervalChangesTheCoverageVersion) {
   }
 }
 
+TEST_F(LookupTest, OneSummaryCoversBucketsWithFewDestinations) {
+  const TimePoint start = loop_.now();
+  std::set<uint32_t> expected_slots;
+  for (int index = 0; index < 8; ++index) {
+    const Sample sample{build_digest_input(make_spec(fmt::format("198.18.0.{}", index)))};
+    record_samples({&sample, 1}, kOut);
+    expected_slots.insert(get_destination_slot(sample.input));
+    loop_.run_for(1s);
+  }
+  wire::Envelope message;
+  *message.mutable_summary_request()->mutable_reference() = to_wire(TimeEstimate{loop_.now()});
+  message.mutable_summary_request()->set_start_age_ms(30'000);
+  const TimePoint reference = loop_.now();
+  const wire::Envelope response = call_probe(message, wire::Envelope::kSummaryResponse);
+  ASSERT_EQ(response.summary_response().buckets_size(), 1);
+  const wire::BucketSummary& summary = response.summary_response().buckets(0);
+  EXPECT_THAT(decode_index_set(summary.slots(), kDestinationSlotCount).value(),
+              testing::IsSupersetOf(expected_slots));
+  EXPECT_LE(reference - 1ms * summary.start_age_ms(), start);
+  EXPECT_GE(reference - 1ms * summary.end_age_ms(), start + 7s);
+}
+
 TEST_F(LookupTest, SummaryOfManyFullBucketsFitsInFrame) {
   std::vector<Sample> samples;
   samples.reserve(12'000);

@@ -73,16 +73,20 @@ class MatchForwarderTest : public testing::Test {
     };
   }
 
-  RequestResult run_query() {
+  static wire::Request make_forwarded_query() {
     const std::vector<Sample> samples(
         kForwardedSampleCount, {build_digest_input({.destination = *parse_address("10.1.0.1")})});
     wire::Request request = make_query();
     *request.mutable_query()->mutable_samples() = encode_sample_batch(samples, {}, 1s, 1s);
     request.mutable_query()->mutable_limit_request();
     request.mutable_query()->set_forwards_on_match(true);
+    return request;
+  }
+
+  RequestResult run_query() {
     arrival_delays_.clear();
     start_time_ = alliance_.loop.now();
-    return alliance_.run_request(request);
+    return alliance_.run_request(make_forwarded_query());
   }
 
   TestAlliance alliance_{{{1, 2}, {1, 3}, {2, 4}, {3, 4}, {4, 5}, {4, 6}, {1, 7}}, 2};
@@ -100,6 +104,24 @@ TEST_F(MatchForwarderTest, ReachesEachMemberOnThePathsOnceAndInOneTrip) {
   EXPECT_EQ(arrival_delays_.at(5), 3 * TestAlliance::kRoundTrip / 2);
   EXPECT_THAT(alliance_.execution_counts, testing::Each(Pair(testing::Le(5), 1)));
   EXPECT_EQ(forwarded.get_increase(), 5);
+}
+
+TEST_F(MatchForwarderTest, ManyUnknownLinksAreLeftToTheSurvey) {
+  Edges edges;
+  for (uint32_t asn = 2; asn <= 20; ++asn) edges.emplace_back(1, asn);
+  TestAlliance alliance(edges);
+  alliance.handlers[1] = [](const IncomingRequest& request, const ReplyFunction&) {
+    for (uint32_t asn = 2; asn <= 20; ++asn) {
+      wire::LinkResult link = make_matched_link(asn, kForwardedSampleCount);
+      wire::DirectionResult& result = *link.mutable_results(0);
+      *result.mutable_unknown() = result.matches(0).samples();
+      if (asn < 20) result.clear_matches();
+      request.on_link_result(link);
+    }
+  };
+  const RequestResult result = alliance.run_request(make_forwarded_query());
+  EXPECT_THAT(result.answered, ElementsAre(2, 3, 4, 5, 20));
+  EXPECT_THAT(result.unroutable, ElementsAre(6));
 }
 
 TEST_F(MatchForwarderTest, EndsAtACycleOfMatches) {
