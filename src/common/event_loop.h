@@ -61,6 +61,10 @@ class EventLoop : public Clock {
   // of the process does not count, nor does the time that its own callbacks take.
   virtual Duration get_scheduling_delay() const { return {}; }
 
+  // For how long the loop has had work without interruption. Input that waited longer was held up
+  // elsewhere.
+  virtual Duration get_busy_duration() const { return {}; }
+
   // Cryptographically secure in production; seeded in a simulation.
   virtual uint64_t generate_random() = 0;
 };

@@ -140,6 +140,7 @@ struct AsioLoop::State {
   std::optional<WorkerPool> workers;
   std::array<uint64_t, 32> random_values{};  // Refilled with one system call.
   size_t random_value_count = 0;
+  std::optional<TimePoint> busy_start;  // Absent until the first callback after a wait has run.
 };
 
 AsioLoop::AsioLoop() : state_(std::make_unique<State>()) {}
@@ -198,6 +199,10 @@ Duration AsioLoop::get_scheduling_delay() const {
   return state_->timers.get_scheduling_delay();
 }
 
+Duration AsioLoop::get_busy_duration() const {
+  return state_->busy_start ? now() - *state_->busy_start : 0s;
+}
+
 uint64_t AsioLoop::generate_random() {
   if (state_->random_value_count == 0) {
     randombytes_buf(state_->random_values.data(), sizeof(state_->random_values));
@@ -209,7 +214,11 @@ uint64_t AsioLoop::generate_random() {
 void AsioLoop::run() {
   {
     const auto work_guard = asio::make_work_guard(state_->context);
-    state_->context.run();
+    while (state_->context.run_one() > 0) {
+      state_->busy_start = now();
+      state_->context.poll();
+      state_->busy_start.reset();
+    }
   }
   if (state_->blocking_thread) state_->blocking_thread->join();
   state_->blocking_thread.reset();

@@ -27,6 +27,7 @@ class AsioLoop final : public EventLoop {
   void run_blocking(std::function<void()> work, std::function<void()> on_done) override;
   void run_parallel(size_t count, const std::function<void(size_t index)>& work) override;
   Duration get_scheduling_delay() const override;
+  Duration get_busy_duration() const override;
   uint64_t generate_random() override;
 
   // Runs callbacks until stop(), then waits for the queued blocking work, so that the objects

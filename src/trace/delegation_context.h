@@ -19,6 +19,7 @@ class RetryBudget {
   // Ten operations earn one retry.
   void record_operation() { add_tokens(0.1); }
   void refund_token() { add_tokens(1); }
+  void remove_all_tokens() { token_count_ = 0; }
   bool try_spend() {
     if (token_count_ < 1) return false;
     --token_count_;

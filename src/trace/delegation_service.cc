@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/bounded_message.h"
 #include "common/fault_counter.h"
 #include "trace/origin_request.h"
 #include "trace/relayed_request.h"
@@ -162,12 +163,24 @@ void DelegationService::handle_delegation(const NodeId& sender, wire::Delegation
   const bool can_reply = status.has_value();
   if (!can_reply) status = context_.transport.get_one_way_status(sender);
   if (!status) return;
+  Duration wait{};
   if (can_reply && delegation.has_queue_report()) {
-    context_.queue_delays.record_report(sender.asn, *status, delegation.queue_report());
+    wait = context_.queue_delays.record_report(sender.asn, *status, delegation.queue_report());
   }
-  if (status->to_local_time(delegation.deadline_ns()) <= context_.loop.now()) {
+  const TimePoint deadline = status->to_local_time(delegation.deadline_ns());
+  if (deadline <= context_.loop.now()) {
     reject_delegation(sender, delegation,
                       {.reason = wire::FAILURE_REASON_TIMEOUT, .detail = "deadline has passed"});
+    return;
+  }
+  if (should_shed(delegation, wait, deadline)) {
+    static auto& shed_count =
+        get_counter("requests_shed_total", "Queries refused for lack of CPU time.");
+    shed_count.Increment();
+    reject_delegation(sender, delegation,
+                      {.reason = wire::FAILURE_REASON_BUSY,
+                       .retry_after = kOverloadRetryDelay,
+                       .detail = fmt::format("it has waited for {} ms", to_milliseconds(wait))});
     return;
   }
   Result<VerifiedRequest> request = verify_delegation(delegation, *status);
@@ -184,6 +197,7 @@ void DelegationService::handle_delegation(const NodeId& sender, wire::Delegation
   }
   if (!can_reply && !request->request->has_order()) return;
   request->sender = sender.asn;
+  shedder_.record_request(*request->request, request->origin);
 
   const auto charge = charge_relay_memory(*request, estimate_relayed_bytes(delegation));
   if (!charge) {
@@ -202,6 +216,17 @@ void DelegationService::handle_delegation(const NodeId& sender, wire::Delegation
       std::make_unique<RelayedRequest>(context_, sender, delegation, std::move(*request),
                                        [this, id, charge] { relayed_requests_.erase(id); });
   start_request(relayed_requests_, id);
+}
+
+// A wait in the network or during a pause is no reason, because refusing would not shorten it.
+bool DelegationService::should_shed(const wire::Delegation& delegation, Duration wait,
+                                    TimePoint deadline) const {
+  wait = std::min(wait, context_.loop.get_busy_duration());
+  wire::Request request;
+  return wait > LoadShedder::kMinRefusedWait &&
+         parse_bounded_message(delegation.request().payload(), request) &&
+         shedder_.should_refuse(request, {delegation.request().signer_asn()}, wait,
+                                std::min(deadline - context_.loop.now(), kMaxRequestTimeout));
 }
 
 // Returns null if the memory is full. Otherwise the charge lasts as long as the result.

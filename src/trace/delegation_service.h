@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "trace/delegation_task.h"
+#include "trace/load_shedder.h"
 #include "trace/local_responder.h"
 #include "trace/match_forwarder.h"
 #include "trace/request_handler.h"
@@ -57,6 +58,7 @@ class DelegationService final : public Requester {
   void handle_delegation(const NodeId& sender, wire::Delegation& delegation);
   Result<VerifiedRequest> verify_delegation(const wire::Delegation& delegation,
                                             const PeerStatus& sender_status) const;
+  bool should_shed(const wire::Delegation& delegation, Duration wait, TimePoint deadline) const;
   std::shared_ptr<void> charge_relay_memory(const VerifiedRequest& request, size_t byte_count);
   void reject_delegation(const NodeId& sender, const wire::Delegation& delegation,
                          const MemberFailure& cause);
@@ -68,6 +70,7 @@ class DelegationService final : public Requester {
   DelegationContext context_;
   std::array<RelayUsage, wire::Priority_ARRAYSIZE> relay_usages_;
   MatchForwarder forwarder_{context_};
+  LoadShedder shedder_{context_.loop};
   LocalResponder responder_;
   SurveyService surveys_{context_, signer_};
   uint64_t clock_id_ = 0;  // A part of the first request_id.

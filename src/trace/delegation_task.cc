@@ -340,8 +340,19 @@ void DelegationTask::fail_branch(uint64_t delegation_id, const MemberFailure& ca
       !is_available(neighbor, branch.tried_peers)) {
     report_failed_hop(neighbor);
   }
+  if (shows_overload(cause)) {
+    context_.neighbors.record_overload(branch.peer);
+    exclude_overloaded_replicas(neighbor, branch.tried_peers);
+  }
   if (can_retry_after(cause.reason)) send_to_member(neighbor, targets, branch.tried_peers);
   for (const Asn asn : targets) fail_if_unassigned({asn, cause.reason, cause.retry_after});
+}
+
+void DelegationTask::exclude_overloaded_replicas(Asn neighbor, std::set<NodeId>& excluded) const {
+  for (const ManagerAddress& manager : graph_->get_roster().find_member(neighbor)->managers) {
+    const NodeId replica{neighbor, Role::kManager, manager.name};
+    if (context_.neighbors.is_overloaded(replica)) excluded.insert(replica);
+  }
 }
 
 void DelegationTask::erase_branch(uint64_t delegation_id) {

@@ -102,6 +102,7 @@ class DelegationTask {
   void fail_if_unassigned(MemberFailure failure);
   bool can_retry_after(wire::FailureReason reason);
   void fail_branch(uint64_t delegation_id, const MemberFailure& cause);
+  void exclude_overloaded_replicas(Asn neighbor, std::set<NodeId>& excluded) const;
   void erase_branch(uint64_t delegation_id);
   Duration get_check_interval() const;
   void schedule_check();

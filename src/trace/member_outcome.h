@@ -9,6 +9,8 @@
 namespace bifrost {
 
 inline constexpr Duration kBusyRetryDelay = 500ms;
+// Of a manager that is short of CPU time, and not only of one class of its capacity.
+inline constexpr Duration kOverloadRetryDelay = 1s;
 inline constexpr size_t kMaxReplyBytes = 1 << 20;
 // Of a signed answer. It leaves room in a frame for what each relay adds.
 inline constexpr size_t kMaxAnswerBytes = 7 << 20;
@@ -18,6 +20,10 @@ using MemberOutcome = tl::expected<wire::Signed, MemberFailure>;
 
 inline Duration clamp_retry_delay(uint32_t retry_after_ms) {
   return std::min<Duration>(std::chrono::milliseconds(retry_after_ms), kMaxRequestTimeout);
+}
+
+inline bool shows_overload(const MemberFailure& failure) {
+  return failure.reason == wire::FAILURE_REASON_BUSY && failure.retry_after >= kOverloadRetryDelay;
 }
 
 inline wire::Failure to_wire(const MemberFailure& failure) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "trace/member_outcome.h"
 #include "trace/surveying_requester.h"
 
 namespace bifrost {
@@ -119,7 +120,7 @@ std::optional<NodeId> NeighborMonitor::choose_replica(const Member& member, uint
                                                       const std::set<NodeId>& excluded,
                                                       Duration max_silence) const {
   std::optional<NodeId> best_replica;
-  std::array<bool, 4> best_defects{};
+  std::array<bool, 5> best_defects{};
   const size_t replica_count = member.managers.size();
   for (size_t offset = 0; offset < replica_count; ++offset) {
     NodeId replica{member.asn, Role::kManager,
@@ -127,15 +128,20 @@ std::optional<NodeId> NeighborMonitor::choose_replica(const Member& member, uint
     if (excluded.contains(replica) || is_down(replica, max_silence)) continue;
     const PeerStatus status = *transport_.get_peer_status(replica);
     // During an upgrade, the member's answers must not alternate between two releases.
-    const std::array defects = {!is_prompt(replica), !status.is_responsive,
+    const std::array defects = {!is_prompt(replica), !status.is_responsive, is_overloaded(replica),
                                 is_newly_connected(replica),
                                 status.protocol_revision < kProtocolRevision};
-    if (defects == std::array<bool, 4>{}) return replica;
+    if (defects == std::array<bool, 5>{}) return replica;
     if (best_replica && defects >= best_defects) continue;
     best_replica = std::move(replica);
     best_defects = defects;
   }
   return best_replica;
+}
+
+bool NeighborMonitor::is_overloaded(const NodeId& peer) const {
+  const auto entry = peers_.find(peer);
+  return entry != peers_.end() && entry->second.overload_time > clock_.now() - kOverloadRetryDelay;
 }
 
 bool NeighborMonitor::is_newly_connected(const NodeId& peer) const {

@@ -40,6 +40,9 @@ class NeighborMonitor {
   void record_connection(const NodeId& peer) { peers_[peer].connection_time = clock_.now(); }
   void record_delegation(const NodeId& peer);
   void record_reply(const NodeId& peer);
+  // `peer` has refused a delegation for lack of CPU time.
+  void record_overload(const NodeId& peer) { peers_[peer].overload_time = clock_.now(); }
+  bool is_overloaded(const NodeId& peer) const;
   void remove_peer(const NodeId& peer) { peers_.erase(peer); }
 
   // Pings every manager of `member`, so that one timeout shows whether any of them can take over.
@@ -67,8 +70,8 @@ class NeighborMonitor {
   std::vector<Asn> list_unavailable_neighbors(const Roster& roster) const;
 
   // Returns a manager of `member` that is neither down nor in `excluded`, preferring one that is
-  // not late, and then one that has had time to connect to its own probes and neighbors.
-  // `seed` spreads requests over equal replicas.
+  // not late, then one that is not overloaded, and then one that has had time to connect to its own
+  // probes and neighbors. `seed` spreads requests over equal replicas.
   std::optional<NodeId> choose_replica(const Member& member, uint64_t seed,
                                        const std::set<NodeId>& excluded,
                                        Duration max_silence) const;
@@ -77,6 +80,7 @@ class NeighborMonitor {
   struct Peer {
     std::optional<TimePoint> silent_since;  // Since when it has owed a reply.
     std::optional<TimePoint> connection_time;
+    std::optional<TimePoint> overload_time;
     TimePoint last_request_time;  // Of a delegation or a ping.
     TimePoint last_reply_time;
   };

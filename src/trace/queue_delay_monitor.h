@@ -16,7 +16,8 @@ class QueueDelayMonitor {
   explicit QueueDelayMonitor(const Clock& clock) : clock_(clock) {}
 
   wire::QueueReport make_report() const;
-  void record_report(Asn sender, const PeerStatus& status, const wire::QueueReport& report);
+  // Returns for how long the message has waited, here or on its way.
+  Duration record_report(Asn sender, const PeerStatus& status, const wire::QueueReport& report);
   // `delay` is by how much a timer of this manager was late.
   void record_timer_delay(Duration delay);
 

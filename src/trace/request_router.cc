@@ -137,6 +137,10 @@ void RequestRouter::handle_failure(size_t task_index, MemberFailure failure) {
   Target& target = targets_.at(failure.asn);
   std::ranges::find(target.attempts, task_index, &Attempt::task_index)->is_in_flight = false;
   --in_flight_count_;
+  // A second path is overloaded too, so the first report was no relay's invention.
+  if (shows_overload(failure) && shows_overload(target.failure)) {
+    context_.path_budget.remove_all_tokens();
+  }
   const bool is_final = follows_matches(request_) || (failure.reason == wire::FAILURE_REASON_BUSY &&
                                                       request_.priority == wire::PRIORITY_TRACE);
   if (is_final && !target.is_in_flight()) {

@@ -27,6 +27,23 @@ TEST_F(AsioLoopTest, RunsTimersInOrderUnlessCancelled) {
   EXPECT_THAT(calls, ElementsAre(1, 3));
 }
 
+TEST_F(AsioLoopTest, BusyDurationEndsWhenTheLoopWaits) {
+  TimePoint start = loop_.now();
+  Duration busy_duration{};
+  Timer timer;
+  std::function<void()> repeat_work = [&] {
+    busy_duration = loop_.get_busy_duration();
+    if (busy_duration < 20ms && loop_.now() - start < 10s) return loop_.post(repeat_work);
+    timer = loop_.schedule(1s, [&] {
+      EXPECT_EQ(loop_.get_busy_duration(), 0s);
+      loop_.stop();
+    });
+  };
+  loop_.post(repeat_work);
+  loop_.run();
+  EXPECT_GE(busy_duration, 20ms);
+}
+
 TEST_F(AsioLoopTest, CoalescedTimerSharesTheDeadlineOfAnEarlierOne) {
   constexpr Duration kPeriod = 1s;
   std::vector<int> calls;

@@ -2,17 +2,27 @@
 
 namespace bifrost {
 
-SharedCpu::SharedCpu(TestAlliance& alliance, Duration reply_cost)
-    : alliance_(alliance), reply_cost_(reply_cost) {
-  alliance.interceptor = [this](const NodeId& sender, const NodeId& receiver,
-                                wire::Envelope& message) {
-    if (is_delivering_) return true;
+SharedCpu::SharedCpu(TestAlliance& alliance, Duration reply_cost, std::optional<uint32_t> only_asn)
+    : alliance_(alliance), reply_cost_(reply_cost), only_asn_(only_asn) {
+  const auto is_exempt = [only_asn](const NodeId& node) {
+    return only_asn && node.asn.value != only_asn;
+  };
+  alliance.get_busy_duration = [this](const NodeId& node) {
+    const TimePoint now = alliance_.loop.now();
+    return now - processes_[node].busy_start.value_or(now);
+  };
+  alliance.interceptor = [this, is_exempt, only_asn](const NodeId& sender, const NodeId& receiver,
+                                                     wire::Envelope& message) {
+    if (sender.asn.value == only_asn && message.has_delegation()) send_cost_ += reply_cost_;
+    if (is_delivering_ || is_exempt(receiver)) return true;
     ++(message.has_delegation() ? delegation_count : reply_count);
     processes_[receiver].messages.push_back({sender, std::move(message), alliance_.loop.now()});
     wake_process(receiver);
     return false;
   };
-  alliance.timer_interceptor = [this](const NodeId& node, std::function<void()> callback) {
+  alliance.timer_interceptor = [this, is_exempt](const NodeId& node,
+                                                 std::function<void()> callback) {
+    if (is_exempt(node)) return callback();
     processes_[node].due_timers.push_back(std::move(callback));
     wake_process(node);
   };
@@ -31,7 +41,7 @@ void SharedCpu::run_time_slice() {
   run_queue_.pop_front();
   Process& process = processes_.at(node);
   process.is_runnable = false;
-  const Duration cost = deliver_messages(node);
+  const Duration cost = deliver_messages(node) + std::exchange(send_cost_, {});
   const bool is_responsive =
       process.messages.empty() ||
       alliance_.loop.now() - process.messages.front().send_time < kHeartbeatTimeout;
@@ -39,7 +49,12 @@ void SharedCpu::run_time_slice() {
     alliance_.set_responsive(node, is_responsive);
   }
   for (const auto& callback : std::exchange(process.due_timers, {})) callback();
-  if (!process.messages.empty()) wake_process(node);
+  if (process.messages.empty()) {
+    process.busy_start.reset();
+  } else {
+    if (!process.busy_start) process.busy_start = alliance_.loop.now();
+    wake_process(node);
+  }
   alliance_.loop.post_after(cost, [this] { run_time_slice(); });
 }
 
@@ -53,7 +68,9 @@ Duration SharedCpu::deliver_messages(const NodeId& node) {
     const QueuedMessage& queued = messages.front();
     cost += reply_cost_ * (queued.message.has_delegation() ? 4 : 1);
     alliance_.network.get_transport(queued.sender).send(node, queued.message);
+    const bool causes_sends = only_asn_ && queued.message.has_delegation();
     messages.pop_front();
+    if (causes_sends) break;  // The next message must wait for them.
   }
   is_delivering_ = false;
   return cost;

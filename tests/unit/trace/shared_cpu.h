@@ -11,8 +11,9 @@ namespace bifrost {
 
 class SharedCpu {
  public:
-  // A delegation costs four times `reply_cost`, because it includes a signature check.
-  SharedCpu(TestAlliance& alliance, Duration reply_cost);
+  // A delegation costs four times `reply_cost`, because it includes a signature check. With
+  // `only_asn`, the other members take no CPU time, and sending a delegation costs `reply_cost`.
+  SharedCpu(TestAlliance& alliance, Duration reply_cost, std::optional<uint32_t> only_asn = {});
 
   int delegation_count = 0;
   int reply_count = 0;
@@ -27,6 +28,7 @@ class SharedCpu {
   struct Process {
     std::deque<QueuedMessage> messages;
     std::vector<std::function<void()>> due_timers;
+    std::optional<TimePoint> busy_start;
     bool is_runnable = false;
     bool is_responsive = true;
   };
@@ -37,6 +39,8 @@ class SharedCpu {
 
   TestAlliance& alliance_;
   Duration reply_cost_;
+  std::optional<uint32_t> only_asn_;
+  Duration send_cost_{};  // Not yet charged.
   std::map<NodeId, Process> processes_;
   std::deque<NodeId> run_queue_;
   bool is_running_ = false;

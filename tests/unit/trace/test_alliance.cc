@@ -20,6 +20,9 @@ class ManagerLoop final : public EventLoop {
     alliance_.loop.run_blocking(std::move(work), std::move(on_done));
   }
   uint64_t generate_random() override { return alliance_.loop.generate_random(); }
+  Duration get_busy_duration() const override {
+    return alliance_.get_busy_duration ? alliance_.get_busy_duration(node_) : 0s;
+  }
 
   Timer schedule(Duration delay, std::function<void()> callback) override {
     if (!alliance_.timer_interceptor) return alliance_.loop.schedule(delay, std::move(callback));
