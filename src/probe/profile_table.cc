@@ -10,150 +10,17 @@
 
 #include "common/metrics.h"
 #include "common/protocol_limits.h"
+#include "probe/profile_resampling.h"
 
 namespace bifrost {
 namespace {
 
 constexpr double kMaxLearnedSeconds = 4 * 3600;
-// An alert may follow the start of its flood by 10 minutes. The first minute is a partial one.
-constexpr uint8_t kProvisionalMinutes = 11;
 // A profile takes its first seconds for normal, because it has nothing to compare them with.
 constexpr double kInitialSeconds = 7;
 // After this many normal seconds with SYNs and no answer, the answers take another link.
 constexpr uint32_t kMaxUnansweredSecondCount = 600;
-constexpr double kMaxRarePortSampleCount = 3;  // Expected after resampling.
-constexpr size_t kSamplesPerRarePort = 16;
-// A small stratum keeps this many rare ports, in at most half of its samples.
-constexpr size_t kMinRarePortCount = 4;
-constexpr size_t kNetworkOffset = DigestInput::kIpv4SourceOffset;
 constexpr size_t kHeaderSize = DigestInput::kIpv4Size;
-
-size_t get_network_size(bool is_ipv6) {
-  return is_ipv6 ? 6 : 3;
-}
-
-ProfileSample make_profile_sample(const RetainedSample& retained) {
-  const DigestInput& input = retained.sample.input;
-  ProfileSample sample{.packet_count = 1 / retained.probability,
-                       .ttl = retained.ttl,
-                       .is_proven = retained.flow == FlowLabel::kProven};
-  const auto keep_bytes = [&](size_t offset, size_t size) {
-    std::memcpy(&sample.header[offset], &input.bytes[offset], size);
-  };
-  keep_bytes(0, 4);
-  keep_bytes(DigestInput::kFragmentFieldOffset, 2);
-  std::memcpy(&sample.header[kNetworkOffset], input.get_source().bytes.data(),
-              get_network_size(input.is_ipv6()));
-  if (input.get_source_port()) keep_bytes(DigestInput::kUpperLayerOffset, 4);
-  if (input.get_tcp_flags()) keep_bytes(DigestInput::kUpperLayerOffset + 12, 4);
-  return sample;
-}
-
-DigestInput restore_input(const ProfileSample& sample, AddressKey destination) {
-  DigestInput input;
-  std::ranges::copy(sample.header, input.bytes.begin());
-  input.bytes[0] = is_ipv6_key(destination) ? 6 : 4;
-  if (input.is_ipv6()) {
-    std::swap_ranges(&input.bytes[kNetworkOffset], &input.bytes[DigestInput::kUpperLayerOffset],
-                     &input.bytes[DigestInput::kIpv6SourceOffset]);
-    store_address_key(&input.bytes[DigestInput::kIpv6DestinationOffset], destination);
-  } else {
-    store_big_u32(&input.bytes[DigestInput::kIpv4DestinationOffset], uint32_t(destination));
-  }
-  return input;
-}
-
-// Systematic threshold sampling. Returns new weights with the same sum and expected values, of
-// which at most `max_count` are not 0.
-std::vector<double> resample_weights(std::vector<double> weights, size_t max_count,
-                                     SamplingRandom& random) {
-  if (weights.size() <= max_count) return weights;
-  std::vector<double> sorted = weights;
-  std::ranges::sort(sorted, std::greater());
-  double remaining = std::reduce(sorted.begin(), sorted.end());
-  size_t large_count = 0;
-  while (large_count + 1 < max_count &&
-         sorted[large_count] * double(max_count - large_count) > remaining) {
-    remaining -= sorted[large_count++];
-  }
-  const double threshold = remaining / double(max_count - large_count);
-  double position = random.generate_fraction() * threshold;
-  size_t kept_count = 0;
-  for (double& weight : weights) {
-    if (weight <= threshold) {
-      position += weight;
-      weight = position >= threshold ? threshold : 0;
-      position -= weight;
-    }
-    if (weight > 0 && ++kept_count > max_count) weight = 0;
-  }
-  return weights;
-}
-
-uint16_t get_destination_port(const ProfileSample& sample) {
-  return load_big_u16(&sample.header[DigestInput::kUpperLayerOffset + 2]);
-}
-
-// Selects the samples that may represent a rare destination port.
-struct RarePortCriteria {
-  double min_packet_count = 16;  // Of the port. Scans have fewer.
-  uint8_t max_provisional_minutes = kProvisionalMinutes;
-};
-
-// A service that the profile loses would be a flood signature when it returns. Removes the samples
-// of the ports that are too light to be sure of one of `max_count` samples, and returns the oldest
-// of each with the port's weight. The lowest ports come first, because the higher ones are
-// clients'.
-template <typename Weighted>
-std::vector<Weighted> extract_rare_ports(std::vector<Weighted>& samples, size_t max_count,
-                                         const RarePortCriteria& criteria) {
-  const auto is_eligible = [&](const Weighted& sample) {
-    return sample.provisional_minutes <= criteria.max_provisional_minutes;
-  };
-  boost::unordered_flat_map<uint16_t, Weighted> ports;
-  double total_count = 0;
-  for (const Weighted& sample : samples) {
-    total_count += sample.packet_count;
-    if (!is_eligible(sample)) continue;
-    const auto [port, is_new] = ports.try_emplace(get_destination_port(sample), sample);
-    if (is_new) continue;
-    const float packet_count = port->second.packet_count + sample.packet_count;
-    if (sample.provisional_minutes < port->second.provisional_minutes) port->second = sample;
-    port->second.packet_count = packet_count;
-  }
-  std::vector<Weighted> rare;
-  for (const auto& [port, sample] : ports) {
-    if (sample.packet_count >= criteria.min_packet_count &&
-        sample.packet_count * double(max_count) < kMaxRarePortSampleCount * total_count) {
-      rare.push_back(sample);
-    }
-  }
-  std::ranges::sort(rare, {}, get_destination_port);
-  const size_t max_port_count =
-      std::max(max_count / kSamplesPerRarePort, std::min(kMinRarePortCount, max_count / 2));
-  rare.resize(std::min(rare.size(), max_port_count));
-  std::erase_if(samples, [&](const Weighted& sample) {
-    return is_eligible(sample) &&
-           std::ranges::binary_search(rare, get_destination_port(sample), {}, get_destination_port);
-  });
-  return rare;
-}
-
-template <typename Weighted>
-void resample(std::vector<Weighted>& samples, size_t max_count, SamplingRandom& random,
-              const RarePortCriteria& criteria = {}) {
-  if (samples.size() <= max_count) return;
-  const std::vector<Weighted> rare = extract_rare_ports(samples, max_count, criteria);
-  std::vector<double> weights;
-  weights.reserve(samples.size());
-  for (const Weighted& sample : samples) weights.push_back(sample.packet_count);
-  weights = resample_weights(std::move(weights), max_count - rare.size(), random);
-  for (size_t index = 0; index < samples.size(); ++index) {
-    samples[index].packet_count = float(weights[index]);
-  }
-  std::erase_if(samples, [](const Weighted& sample) { return sample.packet_count == 0; });
-  samples.insert(samples.end(), rare.begin(), rare.end());
-}
 
 // Returns the networks with their counts, most frequent first.
 std::vector<std::pair<uint64_t, float>> rank_sources(const auto& counts, size_t max_count) {

@@ -10,21 +10,12 @@
 #include <vector>
 
 #include "probe/handshake_tracker.h"
+#include "probe/profile_sample.h"
 #include "probe/range_set.h"
 #include "profile/observed_packet.h"
 #include "proto/probe_state.pb.h"
 
 namespace bifrost {
-
-// The first half of a digest input, with the source's /24 or /48 in the place of the addresses.
-// Identification, sequence numbers, checksums and payload are zero.
-struct ProfileSample {
-  std::array<uint8_t, DigestInput::kIpv4Size> header{};
-  float packet_count = 0;  // That the sample stands for.
-  uint8_t ttl = 0;
-  uint8_t provisional_minutes = 0;  // Left until it can no longer be the start of a flood.
-  bool is_proven = false;
-};
 
 // One second's samples of the traffic toward the own prefixes.
 struct ProfileSecond {
