@@ -1,11 +1,13 @@
 // A hash table from flow keys with one cache line per lookup. Unlike the library's tables it can
-// prefetch that line, which hides most of the cost of a new flow. See journal/flow-labels.md.
+// prefetch that line, and an update has no branch on whether or where the line has the key. See
+// journal/flow-labels.md.
 #pragma once
 
 #include <bit>
+#include <memory>
 #include <utility>
-#include <vector>
 
+#include "digest/page_buffer.h"
 #include "packet/flow_key.h"
 #include "probe/prefix_index.h"
 #include "probe/sampling_random.h"
@@ -23,67 +25,134 @@ struct KeyedFlowHash {
   }
 };
 
-struct FlowEntry {
-  static constexpr uint32_t kMaxPacketCount = (1 << 20) - 1;
+class FlowEntry {
+ public:
+  uint32_t get_packet_count() const { return state_ >> kTimeBitCount; }
+  uint32_t get_start_ms() const { return state_ % kCountUnit; }  // Of the first packet.
 
-  FlowKey key = 0;
+  // `start_ms` is below kCountUnit, and 0 unless the packet is the first.
+  void count_packet(uint32_t start_ms) {
+    if (state_ < -kCountUnit) [[likely]] {
+      state_ += kCountUnit + start_ms;
+    }
+  }
+
   // TCP: the next sequence number. UDP: 1 after a handshake. A socket: its count of peers.
-  uint32_t number = 0;
-  uint32_t packet_count : 20 = 0;  // 0 in an empty slot.
-  uint32_t start_ms : 12 = 0;      // Of the first packet.
+  uint32_t number;
 
-  void count_packet() { packet_count = std::min<uint32_t>(packet_count + 1, kMaxPacketCount); }
+ private:
+  static constexpr uint32_t kTimeBitCount = 12;
+  static constexpr uint32_t kCountUnit = 1 << kTimeBitCount;
+
+  uint32_t state_;
 };
 
+// Stores 47 bits of each key's hash, so a lookup in a full table has a chance of 1e-9 to find
+// another flow.
 class FlowMap {
  public:
-  FlowMap(KeyedFlowHash hash, size_t expected_size)
-      : hash_(hash), slots_(std::bit_ceil(expected_size + expected_size / 3 + 4)) {}
+  explicit FlowMap(size_t expected_size) {
+    allocate_lines(std::bit_ceil(expected_size / kMaxMeanLineSize + 1));
+  }
 
   size_t size() const { return size_; }
   // GCC removes the calls of a function that only prefetches, unless it is inlined.
-  [[gnu::always_inline]] void prefetch(FlowKey key) const {
-    __builtin_prefetch(&slots_[get_home_index(key)], 1);
+  [[gnu::always_inline]] void prefetch(uint64_t hash) const {
+    __builtin_prefetch(&lines_[hash & line_mask_], 1);
   }
 
-  const FlowEntry* find_entry(FlowKey key) const {
-    const FlowEntry& slot = slots_[find_index(key)];
-    return slot.packet_count == 0 ? nullptr : &slot;
+  const FlowEntry* find_entry(uint64_t hash) const {
+    const auto [line, index] = find_slot(hash);
+    return line->get_tag(index) == 0 ? nullptr : &line->slots[index].entry;
   }
 
-  // Counts a packet of `key`. `start_ms` applies if it is the first.
-  FlowEntry& add_packet(FlowKey key, uint32_t start_ms) {
-    if (4 * size_ >= 3 * slots_.size()) [[unlikely]] {
-      double_capacity();
-    }
-    FlowEntry& slot = slots_[find_index(key)];
-    if (slot.packet_count == 0) {
-      slot = {.key = key, .start_ms = start_ms};
-      ++size_;
-    }
-    slot.count_packet();
-    return slot;
+  // Makes room for `count` new flows.
+  void reserve_entries(size_t count) {
+    while (size_ + count > kMaxMeanLineSize * (line_mask_ + 1)) double_capacity();
+  }
+
+  // Counts a packet, for which there must be room. `start_ms` applies if it is its flow's first.
+  [[gnu::always_inline]] FlowEntry& add_packet(uint64_t hash, uint32_t start_ms) {
+    FlowEntry& entry = claim_slot(hash).entry;
+    const uint32_t is_new = entry.get_packet_count() == 0;
+    size_ += is_new;
+    entry.count_packet(start_ms & -is_new);
+    return entry;
   }
 
  private:
-  size_t get_home_index(FlowKey key) const { return hash_(key) & (slots_.size() - 1); }
+  static constexpr size_t kLineSize = 4;
+  static constexpr size_t kMaxMeanLineSize = 3;
+  static constexpr size_t kTagBitCount = 16;
+  static constexpr uint64_t kTagOnes = 0x0001000100010001;
 
-  // Returns the slot of `key`, or else the empty one that it would take.
-  size_t find_index(FlowKey key) const {
-    size_t index = get_home_index(key);
-    while (slots_[index].packet_count != 0 && slots_[index].key != key)
-      index = (index + 1) & (slots_.size() - 1);
-    return index;
+  struct Slot {
+    uint32_t low_hash;
+    FlowEntry entry;
+  };
+  // Its slots fill in order, and a full line overflows to the next. An empty slot is all zeros.
+  struct alignas(64) Line {
+    uint64_t get_tag(size_t index) const { return uint16_t(tags >> kTagBitCount * index); }
+
+    uint64_t tags;
+    std::array<Slot, kLineSize> slots;
+  };
+
+  static uint64_t to_tag(uint64_t hash) { return hash >> (64 - kTagBitCount) | 1; }
+  // Sets the top bit of the first tag that is 0, and possibly those of later tags.
+  static uint64_t find_zero_tags(uint64_t tags) {
+    return (tags - kTagOnes) & ~tags & kTagOnes << (kTagBitCount - 1);
   }
 
-  void double_capacity() {
-    for (const FlowEntry& slot : std::exchange(slots_, std::vector<FlowEntry>(2 * slots_.size()))) {
-      if (slot.packet_count != 0) slots_[find_index(slot.key)] = slot;
+  // Returns the slot of `hash`, or else the empty one that it would take.
+  [[gnu::always_inline]] std::pair<Line*, size_t> find_slot(uint64_t hash) const {
+    for (size_t line_index = hash;; ++line_index) {
+      Line& line = lines_[line_index & line_mask_];
+      const uint64_t empty_bits = find_zero_tags(line.tags);
+      for (uint64_t bits = empty_bits | find_zero_tags(line.tags ^ to_tag(hash) * kTagOnes);
+           bits != 0; bits &= bits - 1) {
+        const size_t index = size_t(std::countr_zero(bits)) / kTagBitCount;
+        const uint64_t tag = line.get_tag(index);
+        const uint64_t difference =
+            (line.slots[index].low_hash ^ uint32_t(hash)) | (tag ^ to_tag(hash));
+        if (difference * tag == 0) [[likely]] {
+          return {&line, index};
+        }
+      }
     }
   }
 
-  KeyedFlowHash hash_;
-  std::vector<FlowEntry> slots_;  // A power of two, of which at most 3/4 are used.
+  [[gnu::always_inline]] Slot& claim_slot(uint64_t hash) {
+    const auto [line, index] = find_slot(hash);
+    line->tags |= to_tag(hash) << kTagBitCount * index;
+    line->slots[index].low_hash = uint32_t(hash);
+    return line->slots[index];
+  }
+
+  void allocate_lines(size_t line_count) {
+    size_t size = (line_count + 1) * sizeof(Line);
+    memory_ = std::make_unique<PageBuffer>(size);
+    memory_->prefault(size);  // In huge pages, or each lookup would miss the TLB.
+    void* start = memory_->data();
+    lines_ = static_cast<Line*>(std::align(alignof(Line), line_count * sizeof(Line), start, size));
+    line_mask_ = line_count - 1;
+  }
+
+  [[gnu::noinline]] void double_capacity() {
+    const std::unique_ptr<PageBuffer> old_memory = std::move(memory_);
+    const std::span<const Line> old_lines(lines_, line_mask_ + 1);
+    allocate_lines(2 * old_lines.size());
+    for (const Line& line : old_lines) {
+      for (size_t index = 0; index < kLineSize && line.get_tag(index) != 0; ++index) {
+        const Slot& slot = line.slots[index];
+        claim_slot(line.get_tag(index) << (64 - kTagBitCount) | slot.low_hash) = slot;
+      }
+    }
+  }
+
+  std::unique_ptr<PageBuffer> memory_;
+  Line* lines_ = nullptr;
+  size_t line_mask_ = 0;  // Their number is a power of two.
   size_t size_ = 0;
 };
 

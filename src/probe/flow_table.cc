@@ -52,6 +52,20 @@ void match_entries(const FlowPartition& partition, FlowKey key, TimePoint time, 
   });
 }
 
+InputBits select_ipv4_sources(const PacketBatch& batch, const PacketColumns& columns,
+                              const PrefixIndex& hosts, const InputBits& candidates) {
+  constexpr size_t kMinVectorSearchCount = 48;  // The vector search tests the whole batch.
+  if (count_inputs(candidates) >= kMinVectorSearchCount)
+    return columns.select_ipv4_sources(hosts.get_ipv4_addresses());
+  return select_inputs(candidates, [&](size_t index) {
+    return hosts.contains(get_source_key(batch.inputs[index]));
+  });
+}
+
+bool is_ipv4_segment(const DigestInput& input) {
+  return !input.is_ipv6() && input.get_tcp_flags().has_value();
+}
+
 bool accept_entry(const FlowEntry& /*entry*/) {
   return true;
 }
@@ -74,11 +88,25 @@ void FlowPartition::select_generation() {
     const size_t expected_size = generations_.empty() ? 0 : generations_.back().entries.size();
     while (get_entry_count() + kMaxGenerationSize > limits_.max_entry_count)
       generations_.pop_front();
-    generations_.push_back({now_, now_, FlowMap(hash_, expected_size)});
+    generations_.push_back({now_, now_, FlowMap(expected_size)});
   }
   current_ = &generations_.back();
   current_->end = now_;
   start_ms_ = to_milliseconds(now_ - current_->start);
+}
+
+// The loops are short, so that many packets' cache misses overlap.
+void FlowPartition::add_packets(std::span<FlowKey> keys, std::span<const uint32_t> numbers) {
+  packet_count_ += keys.size();
+  FlowMap& current_entries = get_current_generation().entries;
+  current_entries.reserve_entries(keys.size());
+  FlowMap entries = std::move(current_entries);  // No store can alias a local's members.
+  const KeyedFlowHash hash = hash_;
+  const uint32_t start_ms = start_ms_;
+  for (FlowKey& key : keys) entries.prefetch(key = hash(key));
+  for (size_t index = 0; index < keys.size(); ++index)
+    entries.add_packet(keys[index], start_ms).number = numbers[index];
+  current_entries = std::move(entries);
 }
 
 void FlowPartition::remove_generations_before(TimePoint time) {
@@ -107,29 +135,71 @@ FlowTable::FlowTable(uint64_t seed)
   const TimePoint second_start = std::chrono::floor<std::chrono::seconds>(now);
   if (host_seconds_.empty() || host_seconds_.back().start < second_start)
     host_seconds_.push_back({second_start, decltype(HostSecond::hosts)(0, hash_)});
-  auto& counts = host_seconds_.back().hosts;
+  const InputBits ipv4_sent = select_ipv4_sources(
+      batch, columns, hosts, subtract_inputs(candidates, columns.select_ipv6()));
+  const InputBits ipv6_sent =
+      select_inputs(intersect_inputs(candidates, columns.select_ipv6()), [&](size_t index) {
+        const AddressKey source = get_source_key(batch.inputs[index]);
+        return hosts.may_contain(source) && hosts.contains(source);
+      });
+  const InputBits segments = add_ipv4_segments(
+      batch, intersect_inputs(ipv4_sent, columns.select_handshake_flags(kTcpFlagAck)));
+  add_other_packets(batch, subtract_inputs(unite_inputs(ipv4_sent, ipv6_sent), segments));
+}
+
+[[gnu::noinline, gnu::flatten]] InputBits FlowTable::add_ipv4_segments(const PacketBatch& batch,
+                                                                       InputBits acks) {
+  if (!connections_.has_budget())
+    return select_inputs(acks, [&](size_t index) { return is_ipv4_segment(batch.inputs[index]); });
   PacketColumn<FlowKey> keys;
-  const InputBits sent = select_inputs(candidates, [&](size_t index) {
+  PacketColumn<uint32_t> numbers;
+  size_t count = 0;
+  visit_inputs(InputBits(acks), [&](size_t index) {
     const DigestInput& input = batch.inputs[index];
-    const AddressKey source = get_source_key(input);
-    if (!hosts.may_contain(source) || input.get_fragment_offset() != 0 || !hosts.contains(source))
+    if (!is_ipv4_segment(input)) [[unlikely]] {
+      acks[index / 64] ^= uint64_t{1} << index % 64;
+      return;
+    }
+    keys[count] = get_flow_key(input, FlowDirection::kSent);
+    numbers[count++] = get_next_sequence(input, *input.get_tcp_flags());
+  });
+  if (count == 0) return acks;
+  connections_.add_packets({keys.data(), count}, numbers);
+  if (host_seconds_.back().hosts.size() < kMaxHostCount)
+    visit_inputs(acks,
+                 [&](size_t index) { count_host_packet(batch.inputs[index], wire::VECTOR_ANY); });
+  return acks;
+}
+
+[[gnu::noinline, gnu::flatten]] void FlowTable::add_other_packets(const PacketBatch& batch,
+                                                                  const InputBits& packets) {
+  PacketColumn<FlowKey> keys;
+  const InputBits recorded = select_inputs(packets, [&](size_t index) {
+    const DigestInput& input = batch.inputs[index];
+    if (input.get_fragment_offset() != 0) return false;
+    // A reset says that there is no flow.
+    if (const auto flags = input.get_tcp_flags();
+        flags && ((*flags & kTcpFlagRst) != 0 || !get_segment_partition(*flags).admit_packet())) {
       return false;
+    }
     keys[index] = get_flow_key(input, FlowDirection::kSent);
     prefetch_flow(input, keys[index]);
     return true;
   });
-  visit_inputs(sent, [&](size_t index) {
+  visit_inputs(recorded, [&](size_t index) {
     const DigestInput& input = batch.inputs[index];
-    const AddressKey source = get_source_key(input);
-    const std::optional<Vector> answered_vector = add_packet(input, keys[index]);
-    if (!answered_vector) return;
-    auto host = counts.find(source);
-    if (host == counts.end()) {
-      if (counts.size() == kMaxHostCount) return;
-      host = counts.try_emplace(source).first;
-    }
-    ++host->second[*answered_vector];
+    if (const auto vector = add_packet(input, keys[index])) count_host_packet(input, *vector);
   });
+}
+
+void FlowTable::count_host_packet(const DigestInput& sent, Vector answered_vector) {
+  auto& counts = host_seconds_.back().hosts;
+  auto host = counts.find(get_source_key(sent));
+  if (host == counts.end()) {
+    if (counts.size() == kMaxHostCount) return;
+    host = counts.try_emplace(get_source_key(sent)).first;
+  }
+  if (answered_vector != wire::VECTOR_ANY) ++host->second[answered_vector];
 }
 
 FlowPartition& FlowTable::get_segment_partition(uint8_t flags) {
@@ -157,11 +227,8 @@ std::optional<Vector> FlowTable::add_packet(const DigestInput& sent, FlowKey key
   return add_answer(key, is_icmp ? wire::VECTOR_ICMP : wire::VECTOR_ANY);
 }
 
-std::optional<Vector> FlowTable::add_segment(const DigestInput& sent, FlowKey key, uint8_t flags) {
-  // A reset says that there is no flow.
-  if ((flags & kTcpFlagRst) != 0) return std::nullopt;
+Vector FlowTable::add_segment(const DigestInput& sent, FlowKey key, uint8_t flags) {
   FlowPartition& partition = get_segment_partition(flags);
-  if (!partition.admit_packet()) return std::nullopt;
   partition.add_packet(key).number = get_next_sequence(sent, flags);
   if (&partition != &answers_) return wire::VECTOR_ANY;
   answers_.add_packet(get_socket_key(sent, FlowDirection::kSent));
@@ -231,7 +298,8 @@ FlowMatch FlowTable::find_segment_match(const Sample& received, FlowKey key, uin
   // A forger cannot know the number. A bare reset has none, and is one host's answer to one packet.
   const auto is_acknowledged = [&](const FlowEntry& entry) {
     const uint32_t distance = std::min(ack_number - entry.number, entry.number - ack_number);
-    return !has_ack || distance <= kSequenceMargin + (entry.packet_count - 1) * kMaxSegmentSize;
+    return !has_ack ||
+           distance <= kSequenceMargin + (entry.get_packet_count() - 1) * kMaxSegmentSize;
   };
   if ((flags & (kTcpFlagSyn | kTcpFlagRst)) != 0)
     match_entries(requests_, key, received.time, wire::FLOW_ROLE_REQUESTER, is_acknowledged, match);

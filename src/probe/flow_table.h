@@ -31,14 +31,21 @@ class FlowPartition {
   void start_batch(TimePoint now);
   // Counts a packet against the budget. Returns false if the packet must be skipped.
   bool admit_packet() { return ++packet_count_ <= max_packet_count_; }
-  // These three use the current generation.
+  bool has_budget() const { return packet_count_ < max_packet_count_; }
+  // These use the current generation.
   [[gnu::always_inline]] void prefetch(FlowKey key) const {
-    if (!generations_.empty()) generations_.back().entries.prefetch(key);
+    if (!generations_.empty()) generations_.back().entries.prefetch(hash_(key));
   }
-  bool has_flow(FlowKey key) { return get_current_generation().entries.find_entry(key) != nullptr; }
+  bool has_flow(FlowKey key) {
+    return get_current_generation().entries.find_entry(hash_(key)) != nullptr;
+  }
   FlowEntry& add_packet(FlowKey key) {
-    return get_current_generation().entries.add_packet(key, start_ms_);
+    FlowMap& entries = get_current_generation().entries;
+    entries.reserve_entries(1);
+    return entries.add_packet(hash_(key), start_ms_);
   }
+  // The same for many packets, which it admits, and whose entries get `numbers`. Overwrites `keys`.
+  void add_packets(std::span<FlowKey> keys, std::span<const uint32_t> numbers);
   void remove_generations_before(TimePoint time);
 
   // Calls visit(const FlowEntry&, double sent_pps) for each generation near `time` that has `key`.
@@ -47,10 +54,11 @@ class FlowPartition {
     for (const Generation& generation : generations_) {
       if (generation.end < time - limits_.max_idle_time || generation.start > time + kMaxReplyDelay)
         continue;
-      const FlowEntry* entry = generation.entries.find_entry(key);
+      const FlowEntry* entry = generation.entries.find_entry(hash_(key));
       if (entry == nullptr) continue;
-      const Duration duration = generation.end - generation.start - 1ms * entry->start_ms;
-      visit(*entry, (entry->packet_count - 1) / to_seconds(std::max(duration, kMinRateDuration)));
+      const Duration duration = generation.end - generation.start - 1ms * entry->get_start_ms();
+      visit(*entry,
+            (entry->get_packet_count() - 1) / to_seconds(std::max(duration, kMinRateDuration)));
     }
   }
   size_t get_entry_count() const;
@@ -84,8 +92,7 @@ class FlowPartition {
   size_t max_packet_count_ = 0;
 };
 
-// The answers that services sent in one second, by the Vector of the requests. VECTOR_ANY counts
-// the packets that are no answers.
+// The answers that services sent in one second, by the Vector of the requests.
 using AnswerCounts = std::array<uint32_t, wire::Vector_ARRAYSIZE>;
 
 class FlowTable {
@@ -115,12 +122,16 @@ class FlowTable {
     boost::unordered_flat_map<AddressKey, AnswerCounts, KeyedFlowHash> hosts;
   };
 
+  // The fast path for most of what hosts send. Returns those of `acks` that are IPv4 TCP segments.
+  InputBits add_ipv4_segments(const PacketBatch& batch, InputBits acks);
+  void add_other_packets(const PacketBatch& batch, const InputBits& packets);
+  void count_host_packet(const DigestInput& sent, Vector answered_vector);
   FlowPartition& get_segment_partition(uint8_t flags);
   void prefetch_flow(const DigestInput& sent, FlowKey key);
   // These return the Vector that `sent` answers, VECTOR_ANY if it is no answer, and nullopt if it
   // was skipped.
   std::optional<Vector> add_packet(const DigestInput& sent, FlowKey key);
-  std::optional<Vector> add_segment(const DigestInput& sent, FlowKey key, uint8_t flags);
+  Vector add_segment(const DigestInput& sent, FlowKey key, uint8_t flags);  // It is admitted.
   std::optional<Vector> add_datagram(const DigestInput& sent, FlowKey key);
   std::optional<Vector> add_answer(FlowKey key, Vector vector);
   FlowMatch find_segment_match(const Sample& received, FlowKey key, uint8_t flags) const;

@@ -29,6 +29,16 @@ inline InputBits unite_inputs(const InputBits& left, const InputBits& right) {
   return {left[0] | right[0], left[1] | right[1], left[2] | right[2], left[3] | right[3]};
 }
 
+inline InputBits subtract_inputs(const InputBits& left, const InputBits& right) {
+  return intersect_inputs(left, {~right[0], ~right[1], ~right[2], ~right[3]});
+}
+
+inline size_t count_inputs(const InputBits& bits) {
+  size_t count = 0;
+  for (const uint64_t word : bits) count += std::popcount(word);
+  return count;
+}
+
 // Calls visit(size_t index) for each set bit, in order.
 [[gnu::always_inline]] inline void visit_inputs(const InputBits& bits, const auto& visit) {
   for (size_t word = 0; word < bits.size(); ++word) {

@@ -23,6 +23,7 @@ void transpose_inputs(const PacketBatch& batch, ColumnFields& fields) {
     fields.tcp_flags[index] = input.bytes[DigestInput::kUpperLayerOffset + 13];
     fields.sources[index] = load_little_u32(&input.bytes[DigestInput::kIpv4SourceOffset]);
     fields.ports[index] = load_little_u32(&input.bytes[DigestInput::kUpperLayerOffset]);
+    fields.ipv6_inputs[index / 64] |= uint64_t{input.is_ipv6()} << index % 64;
   }
 }
 
@@ -35,6 +36,14 @@ struct SubnetPredicate {
   bool operator()(const ColumnFields& /*fields*/, size_t index) const {
     return filter.high_bytes.contains(high_bytes[index]) &&
            filter.low_bytes.contains(low_bytes[index]);
+  }
+};
+
+struct SourcePredicate {
+  const Ipv4RangeSet& addresses;
+
+  bool operator()(const ColumnFields& fields, size_t index) const {
+    return addresses.contains(boost::endian::endian_reverse(fields.sources[index]));
   }
 };
 
@@ -109,7 +118,8 @@ struct WordColumns {
     __v8su folded = header[3];
     __v8su subnets = header[3] >> 8;
     __v8su source_subnets = header[2] >> 8;
-    if (_mm256_movemask_ps(__m256(header[0] << kIpv6Shift)) != 0) {
+    if (const uint64_t ipv6_bits = _mm256_movemask_ps(__m256(header[0] << kIpv6Shift))) {
+      fields.ipv6_inputs[index / 64] |= ipv6_bits << index % 64;
       const auto [address] = load_word_columns(inputs, DigestInput::kIpv6DestinationOffset);
       folded ^= address[0] ^ address[1] ^ address[2] ^ address[3];
       subnets |= address[1];
@@ -223,6 +233,33 @@ struct WordColumns {
          match_byte_set(predicate.filter.low_bytes, &predicate.low_bytes[start]);
 }
 
+[[BIFROST_AVX2_TARGET]] inline uint32_t match_group(SourcePredicate predicate,
+                                                    const ColumnFields& fields, size_t start) {
+  constexpr int kRangeSize = sizeof(Ipv4RangeSet::Range);
+  const std::vector<Ipv4RangeSet::Range>& ranges = predicate.addresses.get_ranges();
+  const auto* const words = reinterpret_cast<const int*>(ranges.data());
+  const __m256i byte_order =
+      _mm256_broadcastsi128_si256(__m128i{0x0405060700010203, 0x0c0d0e0f08090a0b});
+  uint32_t bits = 0;
+#pragma GCC unroll 4
+  for (size_t offset = 0; offset < kMatchedGroupSize; offset += 8) {
+    const auto sources =
+        __v8su(_mm256_shuffle_epi8(load_256(&fields.sources[start + offset]), byte_order));
+    __v8su indexes{};
+    __v8su lasts = __v8su{} + ranges[0].last;
+    for (uint32_t step = ranges.size() / 2; step > 0; step /= 2) {
+      const auto firsts =
+          __v8su(_mm256_i32gather_epi32(words, __m256i(indexes + step), kRangeSize));
+      indexes += (firsts <= sources) & step;
+    }
+    if (ranges.size() > 1)
+      lasts = __v8su(_mm256_i32gather_epi32(words + 1, __m256i(indexes), kRangeSize));
+    bits |= uint32_t(_mm256_movemask_ps(__m256((ranges[0].first <= sources) & (sources <= lasts))))
+            << offset;
+  }
+  return bits;
+}
+
 [[BIFROST_AVX2_TARGET]] inline uint32_t match_group(FlagsPredicate predicate,
                                                     const ColumnFields& fields, size_t start) {
   const auto flags = __v32qu(load_256(&fields.tcp_flags[start]));
@@ -281,6 +318,7 @@ struct WordColumns {
 
 PacketColumns::PacketColumns(const PacketBatch& batch, InstructionSet instruction_set)
     : all_inputs_(InputSet::make_full(batch.packet_count)), instruction_set_(instruction_set) {
+  fields_.ipv6_inputs = {};
 #ifdef __x86_64__
   if (instruction_set_ >= InstructionSet::kAvx2) {
     const bool has_avx512 = instruction_set_ == InstructionSet::kAvx512;
@@ -309,6 +347,10 @@ InputBits PacketColumns::select_destinations(const SubnetFilter& filter) const {
 InputBits PacketColumns::select_sources(const SubnetFilter& filter) const {
   return select_matching(
       SubnetPredicate{filter, fields_.source_high_bytes, fields_.source_low_bytes});
+}
+
+InputBits PacketColumns::select_ipv4_sources(const Ipv4RangeSet& addresses) const {
+  return subtract_inputs(select_matching(SourcePredicate{addresses}), fields_.ipv6_inputs);
 }
 
 InputBits PacketColumns::select_handshake_flags(uint8_t flags) const {

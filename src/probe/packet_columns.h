@@ -3,6 +3,7 @@
 #pragma once
 
 #include "probe/input_selection.h"
+#include "probe/ipv4_range_set.h"
 
 namespace bifrost {
 
@@ -52,6 +53,7 @@ class PacketColumns {
     PacketColumn<uint8_t> tcp_flags;   // The byte at their offset, whatever the protocol.
     PacketColumn<uint32_t> sources;    // These two as in FlowHash.
     PacketColumn<uint32_t> ports;
+    InputBits ipv6_inputs;
   };
 
   explicit PacketColumns(const PacketBatch& batch,
@@ -61,6 +63,8 @@ class PacketColumns {
 
   InputBits select_destinations(const SubnetFilter& filter) const;
   InputBits select_sources(const SubnetFilter& filter) const;
+  InputBits select_ipv4_sources(const Ipv4RangeSet& addresses) const;
+  InputBits select_ipv6() const { return intersect_inputs(fields_.ipv6_inputs, all_inputs_.words); }
   // The inputs whose SYN, RST and ACK flags equal `flags`, and some of other protocols.
   InputBits select_handshake_flags(uint8_t flags) const;
   // The inputs whose value is at most the maximum of their partition.

@@ -57,7 +57,11 @@ std::shared_ptr<const PrefixIndex> make_prefix_set(std::vector<AddressRange> ran
 
 PrefixIndex::PrefixIndex(std::vector<AddressRange> ranges)
     : ranges_(std::move(ranges)), interval_starts_{0} {
+  std::vector<Ipv4RangeSet::Range> ipv4_ranges;
   for (const AddressRange& range : ranges_) {
+    const AddressRange ipv4{std::max(range.first, kIpv4KeyBase),
+                            std::min(range.last, kIpv4KeyBase | UINT32_MAX)};
+    if (ipv4.first <= ipv4.last) ipv4_ranges.push_back({uint32_t(ipv4.first), uint32_t(ipv4.last)});
     interval_starts_.push_back(range.first);
     interval_starts_.push_back(range.last + 1);  // Wraps to 0 at the end of the address space.
     const int shift = is_ipv6_key(range.first) ? 80 : 8;
@@ -70,6 +74,7 @@ PrefixIndex::PrefixIndex(std::vector<AddressRange> ranges)
       subnet_filter_.low_bytes.insert(subnet);
     }
   }
+  ipv4_addresses_ = Ipv4RangeSet(std::move(ipv4_ranges));
   is_subnet_filter_exact_ =
       subnets_.count() == subnet_filter_.high_bytes.size() * subnet_filter_.low_bytes.size();
   std::ranges::sort(interval_starts_);

@@ -87,7 +87,11 @@ class PrefixIndex {
 
   // Returns the indexes of all prefixes that contain `address`.
   std::span<const uint32_t> find_prefixes(AddressKey address) const;
-  bool contains(AddressKey address) const { return !find_prefixes(address).empty(); }
+  bool contains(AddressKey address) const {
+    return is_ipv6_key(address) ? !find_prefixes(address).empty()
+                                : ipv4_addresses_.contains(uint32_t(address));
+  }
+  const Ipv4RangeSet& get_ipv4_addresses() const { return ipv4_addresses_; }
 
  private:
   static constexpr size_t kSubnetCount = 1 << 16;
@@ -98,6 +102,7 @@ class PrefixIndex {
   std::bitset<kSubnetCount> subnets_;  // By the last 16 bits of the /24 or /48.
   SubnetFilter subnet_filter_;
   bool is_subnet_filter_exact_ = false;
+  Ipv4RangeSet ipv4_addresses_;
   // The prefixes' ends divide the address space into intervals. Interval i is contained in the
   // prefixes prefix_indexes_[offsets_[i]] up to prefix_indexes_[offsets_[i + 1]].
   std::vector<AddressKey> interval_starts_;

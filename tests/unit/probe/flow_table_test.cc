@@ -181,6 +181,24 @@ TEST_P(FlowTableTest, AnswersToAFloodEvictNoConnectionAndStayBounded) {
   EXPECT_NEAR(counts[TimePoint(1001s)][wire::VECTOR_UDP], 1e6, 256);
 }
 
+TEST_P(FlowTableTest, WholeBatchesKeepEachFlowAndItsNumberWhileTheTableGrows) {
+  std::vector<PacketSpec> specs(100 * PacketBatch::kCapacity);
+  for (size_t index = 0; index < specs.size(); ++index) {
+    specs[index] = make_sent(kProtocolTcp, 443, index);
+    if (index % 3 == 0) specs[index].source.bytes[0] ^= 1;  // It passes the subnet filter.
+    batch_.inputs[batch_.packet_count++] = build_digest_input(specs[index]);
+    if (batch_.get_free_count() > 0) continue;
+    for (int count = 0; count < 2; ++count)
+      table_.add_packets(batch_, PacketColumns(batch_), hosts_, now_);
+    batch_.clear();
+  }
+  EXPECT_EQ(table_.get_entry_count(), specs.size() * 2 / 3);
+  for (size_t index = 0; index < specs.size(); ++index) {
+    ASSERT_EQ(find_role(make_reply(specs[index])),
+              index % 3 == 0 ? wire::FLOW_ROLE_NONE : wire::FLOW_ROLE_CONNECTED);
+  }
+}
+
 TEST_P(FlowTableTest, PastSamplesKeepTheirFlowsUntilTheseAreRemoved) {
   const PacketSpec sent = make_sent(kProtocolTcp, 443, 50000);
   send(sent);

@@ -57,6 +57,22 @@ TEST_P(PacketColumnsTest, SelectionsEqualPerPacketTestsAtEveryBatchSize) {
                        filter.low_bytes.contains(subnet_end[1]);
               }));
 
+    std::vector<Ipv4RangeSet::Range> ranges(packet_count % 20);
+    for (auto& [first, last] : ranges) {
+      first = random_() % 2 == 0
+                  ? load_big_u32(batch_.inputs[random_() % 8].get_source().bytes.data())
+                  : random_();
+      last = first + std::min<uint32_t>(~first, random_() >> (36 + random_() % 28));
+    }
+    const Ipv4RangeSet addresses(ranges);
+    EXPECT_EQ(columns.select_ipv4_sources(addresses), select_expected([&](size_t index) {
+                const IpAddress source = batch_.inputs[index].get_source();
+                const uint32_t number = load_big_u32(source.bytes.data());
+                return !source.is_ipv6 && std::ranges::any_of(ranges, [&](const auto& range) {
+                  return range.first <= number && number <= range.last;
+                });
+              }));
+
     const uint8_t flags = random_() & kHandshakeFlags;
     EXPECT_EQ(columns.select_handshake_flags(flags), select_expected([&](size_t index) {
                 return (batch_.inputs[index].get_tcp_flags().value() & kHandshakeFlags) == flags;

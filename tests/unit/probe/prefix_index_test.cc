@@ -32,6 +32,7 @@ TEST(PrefixIndex, FindsThePrefixesThatALinearSearchFinds) {
     const PrefixIndex index(prefixes);
     const DigestInput input = build_digest_input({.source = address, .destination = address});
     RC_ASSERT(std::ranges::equal(index.find_prefixes(get_destination_key(input)), expected));
+    RC_ASSERT(index.contains(get_destination_key(input)) == !expected.empty());
     RC_ASSERT(expected.empty() || index.may_contain(input));
   }));
 }
