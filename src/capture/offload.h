@@ -13,6 +13,22 @@ namespace bifrost {
 // is UDP, whose checksum is part of the digest input.
 bool may_differ_from_wire(const ParsedPacket& packet);
 
+// has_final_checksum() for an untagged Ethernet frame with IPv4, at a third of its instructions. A
+// ones' complement sum is the same in either byte order. Returns false for any other frame.
+inline bool has_plain_final_checksum(ByteSpan frame) {
+  using namespace boost::endian;
+  constexpr size_t kTcpChecksumOffset = 50;
+  constexpr size_t kUdpChecksumOffset = 40;
+  if (frame.size() < kTcpChecksumOffset + 2 || load_little_u32(&frame[12]) << 8 != 0x45000800)
+    return false;
+  const uint8_t protocol = frame[23];
+  const size_t offset = protocol == kProtocolTcp ? kTcpChecksumOffset : kUdpChecksumOffset;
+  const uint64_t sum = uint64_t{load_little_u32(&frame[26])} + load_little_u32(&frame[30]) +
+                       load_little_u16(&frame[16]) + (protocol << 8) +
+                       (2 * UINT16_MAX - (frame_format::kIpv4HeaderSize << 8));
+  return (sum - load_little_u16(&frame[offset])) % UINT16_MAX != 0;
+}
+
 // A test of a few instructions that holds for most frames, and implies !may_differ_from_wire().
 inline bool has_final_checksum(ByteSpan frame, LinkType link_type) {
   using namespace frame_format;

@@ -28,6 +28,13 @@ std::vector<DigestInput> OffloadDetector::inspect_frames(std::span<const ByteSpa
   std::vector<DigestInput> uncertain_inputs;
   const uint64_t previous_count = inspected_count_;
   for (size_t index = 0; index < frames.size(); ++index) {
+    if (link_type == LinkType::kEthernet) {
+      index =
+          std::ranges::find_if_not(frames.begin() + ptrdiff_t(index), frames.end(),
+                                   [](ByteSpan frame) { return has_plain_final_checksum(frame); }) -
+          frames.begin();
+      if (index == frames.size()) break;
+    }
     if (has_final_checksum(frames[index], link_type)) [[likely]] {
       continue;
     }

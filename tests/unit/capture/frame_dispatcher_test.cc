@@ -287,6 +287,8 @@ TEST(FrameDispatcher, QuickChecksumTestAgreesWithTheFullOne) {
         const bool is_partial =
             may_differ_from_wire(*parse_packet(to_byte_span(frame), LinkType::kEthernet));
         ASSERT_NE(has_final_checksum(to_byte_span(frame), LinkType::kEthernet), is_partial);
+        ASSERT_EQ(has_plain_final_checksum(to_byte_span(frame)),
+                  !is_partial && !spec.destination.is_ipv6);
         partial_count += is_partial;
       }
       EXPECT_EQ(partial_count, 1);
