@@ -1,5 +1,7 @@
 #include "bench/benchmark.h"
 
+#include <sched.h>
+
 #include <algorithm>
 #include <ctime>
 
@@ -21,9 +23,9 @@ void print_fields(const Report& report, int indent) {
   }
 }
 
-Duration read_cpu_time() {
+Duration read_cpu_time(clockid_t clock = CLOCK_PROCESS_CPUTIME_ID) {
   timespec time{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
@@ -43,6 +45,32 @@ CLI::App& add_benchmark(CLI::App& app, const std::string& name, const std::strin
     return {};
   });
   return command;
+}
+
+std::vector<int> list_thread_cpus() {
+  cpu_set_t set{};
+  sched_getaffinity(0, sizeof(set), &set);
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &set)) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+void set_thread_cpus(std::span<const int> cpus) {
+  cpu_set_t set{};
+  for (const int cpu : cpus) CPU_SET(cpu, &set);
+  sched_setaffinity(0, sizeof(set), &set);
+}
+
+Duration read_thread_cpu_time() {
+  return read_cpu_time(CLOCK_THREAD_CPUTIME_ID);
+}
+
+Result<Duration> read_process_cpu_time(pid_t pid) {
+  clockid_t clock = 0;
+  if (clock_getcpuclockid(pid, &clock) == 0) return read_cpu_time(clock);
+  return make_error(ErrorCode::kUnavailable, "process {} has ended", pid);
 }
 
 Duration measure_cpu_time(const std::function<void()>& work) {

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <nlohmann/json.hpp>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,13 @@ CLI::App& add_benchmark(CLI::App& app, const std::string& name, const std::strin
 
 // Returns the CPU time, user and system, that all of this process's threads use during `work`.
 Duration measure_cpu_time(const std::function<void()>& work);
+
+// The CPUs on which the calling thread, and what it starts, may run.
+std::vector<int> list_thread_cpus();
+void set_thread_cpus(std::span<const int> cpus);
+
+Duration read_thread_cpu_time();
+Result<Duration> read_process_cpu_time(pid_t pid);
 
 // A hypervisor may back a guest's page only on its first use, at many times the cost of the guest
 // kernel's own fault. This touches and frees `size` bytes, which the kernel then hands out next, so

@@ -36,7 +36,17 @@ std::vector<IngestCase> list_cases() {
   };
   const auto probe = make_probe({});
   const auto portable = make_probe({.hash_implementation = HashImplementation::kPortable});
-  const auto& [rate, duration, mix, distinct_count, host_count, tunnel] = kFlood;
+  const auto& [rate, duration, mix, distinct_count, host_count, tunnel, flags, is_internal] =
+      kFlood;
+  const auto victim = make_probe({ProbeRole::kVictim});
+  const auto use_internal_sources = [](TrafficProfile profile) {
+    profile.has_internal_flood_sources = true;
+    return profile;
+  };
+  const auto use_acks = [](TrafficProfile profile) {
+    profile.flood_tcp_flags = kTcpFlagAck;
+    return profile;
+  };
   return {
       {"probe_2m", kOrdinaryLoad, probe},
       {"library_2m", kOrdinaryLoad, run_library_pipeline},
@@ -59,11 +69,17 @@ std::vector<IngestCase> list_cases() {
       {"one_packet_repeated_45m", {rate, duration, mix, 1}, probe},
       {"million_packets_repeated_45m", {rate, duration, mix, 1'000'000}, probe},
       {"watching_45m", kFlood, make_probe({ProbeRole::kWatching})},
-      {"victim_45m", kFlood, make_probe({ProbeRole::kVictim})},
-      {"victim_mixed_frames_45m",
-       {rate, duration, FrameMix::kMixed},
-       make_probe({ProbeRole::kVictim})},
-      {"victim_4m", {{4e6}, 40s}, make_probe({ProbeRole::kVictim})},
+      {"victim_45m", kFlood, victim},
+      {"victim_mixed_frames_45m", {rate, duration, FrameMix::kMixed}, victim},
+      {"victim_4m", {{4e6}, 40s}, victim},
+      {"victim_acks_45m", use_acks(kFlood), victim},
+      {"victim_acks_4m", use_acks({{4e6}, 40s}), victim},
+      {"victim_internal_45m", use_internal_sources(kFlood), victim},
+      {"victim_internal_acks_45m", use_internal_sources(use_acks(kFlood)), victim},
+      {"victim_internal_4m", use_internal_sources({{4e6}, 20s}), victim},
+      {"victim_internal_acks_4m", use_internal_sources(use_acks({{4e6}, 20s})), victim},
+      {"victim_ipv6_acks_45m", use_acks({rate, duration, FrameMix::kIpv6}), victim},
+      {"victim_acks_of_one_flow_45m", use_acks({rate, duration, mix, SIZE_MAX}), victim},
       {"hosting_2m", kOrdinaryLoad, make_probe({ProbeRole::kHosting})},
   };
 }

@@ -56,9 +56,13 @@ TrafficGenerator::TrafficGenerator(const TrafficProfile& profile, uint64_t seed)
     PacketSpec spec{.destination = is_flood ? get_victim(is_ipv6)
                                             : draw_background_host(profile.background_host_count,
                                                                    is_ipv6, random_),
-                    .tcp_flags = is_flood ? kTcpFlagSyn : kTcpFlagAck};
+                    .tcp_flags = is_flood ? profile.flood_tcp_flags : kTcpFlagAck};
     const bool repeats = is_flood && profile.distinct_flood_packet_count != 0;
     if (!repeats) store_big_u64(spec.source.bytes.data(), random_());
+    if (is_flood && profile.has_internal_flood_sources) {
+      std::copy_n(spec.destination.bytes.begin(), is_ipv6 ? 6 : 3, spec.source.bytes.begin());
+      spec.source_port = random_();
+    }
     if (is_mixed && draw(0.3)) spec.vlan_id = 100;
     if (is_mixed && draw(0.1)) spec.mpls_label = 1000;
 

@@ -1,5 +1,5 @@
 // Synthetic traffic for the probe's benchmarks: 2 Mpps toward Zipf-distributed destinations, plus a
-// SYN flood toward one victim that makes up the rest of the rate. Each pass has about 170 KB of
+// TCP flood toward one victim that makes up the rest of the rate. Each pass has about 170 KB of
 // frames that were just written, so they are in the L2 cache like the result of a socket read.
 #pragma once
 
@@ -29,6 +29,8 @@ struct TrafficProfile {
   size_t distinct_flood_packet_count = 0;  // 0: no packet repeats.
   double background_host_count = 1e6;
   std::optional<TunnelType> tunnel;  // ERSPAN type II or VXLAN, over IPv4.
+  uint8_t flood_tcp_flags = kTcpFlagSyn;
+  bool has_internal_flood_sources = false;  // They are in the victim's /24 or /48.
 };
 
 class TrafficGenerator {

@@ -3,6 +3,7 @@
 
 #include "bench/alternatives/decision.h"
 #include "bench/alternatives/filters.h"
+#include "bench/capture.h"
 #include "bench/clients/clients.h"
 #include "bench/congestion.h"
 #include "bench/cost.h"
@@ -36,6 +37,7 @@ int main(int argc, char** argv) {
   bifrost::bench::add_data_plane_benchmark(app);
   bifrost::bench::add_ingest_benchmark(app);
   bifrost::bench::add_probe_benchmark(app);
+  bifrost::bench::add_capture_benchmark(app);
   bifrost::bench::add_trace_benchmark(app);
   bifrost::bench::add_lookup_benchmark(app);
   bifrost::bench::add_pruning_benchmark(app);

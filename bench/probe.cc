@@ -7,6 +7,7 @@
 #include "bench/probe_senders.h"
 #include "common/protocol_limits.h"
 #include "packet/traffic_filter.h"
+#include "tests/support/network_namespace.h"
 
 namespace bifrost::bench {
 namespace {
@@ -16,6 +17,25 @@ constexpr double kQueriesPerSecond = 5000;
 constexpr Duration kStartDelay = 1s;
 constexpr Duration kQueryTimeout = 1s;
 constexpr double kMinAchievedShare = 0.995;
+
+// Selects the frames of packet_builder.h, and not the benchmark's own loopback connections.
+constexpr std::string_view kAfPacketSettings = R"(type = "af_packet"
+interface = "lo"
+direction = "mac"
+local_macs = ["02:00:00:00:00:01"])";
+
+constexpr std::string_view kXdpSettings = R"(type = "xdp"
+interface = "mirror"
+direction = "out"
+discard_frames = true
+pin_directory = "{}")";
+
+// With IPv6, the kernel would send packets of its own.
+constexpr const char* kVethScript = R"(ip link delete mirror 2> /dev/null
+set -e
+echo 1 > /proc/sys/net/ipv6/conf/default/disable_ipv6
+ip link add mirror up type veth peer name mirror-peer
+ip link set mirror-peer up)";
 
 struct Arguments {
   std::string input = "pcap_stream";
@@ -36,11 +56,6 @@ class QueryLoad {
                           [this](const NodeId&, const wire::Envelope& message) {
                             check_response(message.lookup_response());
                           });
-    wire::Envelope message;
-    const wire::Prefix network = to_wire(make_prefix(kProbeVictim, 16));
-    *message.mutable_probe_setup()->add_own_prefixes() = network;
-    *message.mutable_probe_setup()->add_protected_prefixes() = network;
-    transport.send(probe_, message);
   }
 
   // Sends the queries that are due from `due_time` until `end`, whether or not they are answered.
@@ -121,19 +136,27 @@ class QueryLoad {
   Timer timer_;
 };
 
-Result<Report> run_trial(const ProbeProcessOptions& options, Duration duration) {
+Result<Report> run_trial(const ProbeProcessOptions& options, bool uses_xdp, Duration duration) {
   const PacketRate rate = options.link_rate;
   fmt::print(stderr, "{} Mpps for {} s\n", rate.pps / 1e6, to_seconds(duration));
+  if (uses_xdp && system(kVethScript) != 0)
+    return make_error(ErrorCode::kIo, "cannot create a veth pair");
   AsioLoop loop;
   ProbeProcess probe;
   BIFROST_ASSIGN(const auto transport, probe.start_probe(loop, options));
   BIFROST_ASSIGN(const ProcessUsage initial_usage, probe.read_usage());
 
   // A sender of frames runs the kernel's whole transmit and receive path.
-  const size_t sender_count = options.uses_af_packet ? size_t(std::ceil(rate.pps / 300e3))
-                                                     : 2 * options.capture_thread_count;
+  size_t sender_count =
+      probe.get_feed() ? 2 * *options.capture_thread_count : size_t(std::ceil(rate.pps / 300e3));
+  std::optional<XdpGenerator> generator;
+  if (uses_xdp) {
+    BIFROST_ASSIGN(generator, XdpGenerator::create("mirror", "mirror-peer"));
+    // Like the receive queues of a NIC, each has a ring and a reader.
+    sender_count = *options.capture_thread_count;
+  }
   const TimePoint start = loop.now() + kStartDelay;
-  ProbeSenders senders;
+  ProbeSenders senders(std::move(generator));
   BIFROST_TRY(senders.start_threads(probe.get_feed(), sender_count, rate, start, start + duration));
   QueryLoad queries(loop, *transport, probe.get_node(), senders);
   queries.send_queries(start, start + duration);
@@ -157,23 +180,35 @@ Result<Report> run_trial(const ProbeProcessOptions& options, Duration duration) 
                    {"max_sender_lag_ms", to_milliseconds(sent.max_lag)},
                    {"cpu_cores", round_for_report(cpu_s / to_seconds(duration))},
                    {"cpu_ns_per_packet", round_for_report(1e9 * cpu_s / double(recorded_count))},
+                   {"sender_ns_per_packet",
+                    round_for_report(double(sent.cpu_time.count()) / double(sent.packet_count))},
                    {"peak_resident_mib", round_for_report(usage.peak_resident_mib)}};
   report.update(queries.build_report());
   return report;
 }
 
 Result<Report> run_benchmark(const Arguments& arguments) {
-  ProbeProcessOptions options{{2e6}, arguments.input == "af_packet", 1, arguments.core_count};
-  if (options.uses_af_packet) BIFROST_TRY(enter_isolated_network());
+  ProbeProcessOptions options{{2e6},
+                              std::string(arguments.input == "af_packet" ? kAfPacketSettings : ""),
+                              1,
+                              arguments.core_count};
+  const bool uses_xdp = arguments.input == "xdp";
+  if (arguments.input != "pcap_stream") BIFROST_TRY(enter_isolated_network());
+  std::optional<BpfFileSystem> file_system;
+  if (uses_xdp) {
+    BIFROST_ASSIGN(file_system, BpfFileSystem::create());
+    options.input_settings = fmt::format(kXdpSettings, file_system->get_path().native());
+  }
   Report report = {{"input", arguments.input}, {"max_lossless_mpps", 0.0}};
   if (arguments.sustained_duration_s > 0) {
     BIFROST_ASSIGN(report["sustained"],
-                   run_trial(options, from_seconds(arguments.sustained_duration_s)));
+                   run_trial(options, uses_xdp, from_seconds(arguments.sustained_duration_s)));
   }
   options.capture_thread_count = arguments.capture_thread_count;
   for (const double mpps : arguments.rates_mpps) {
     options.link_rate = {mpps * 1e6};
-    BIFROST_ASSIGN(const Report trial, run_trial(options, from_seconds(arguments.duration_s)));
+    BIFROST_ASSIGN(const Report trial,
+                   run_trial(options, uses_xdp, from_seconds(arguments.duration_s)));
     report["steps"].push_back(trial);
     if (!trial["is_lossless"]) break;
     report["max_lossless_mpps"] = mpps;
@@ -189,8 +224,9 @@ void add_probe_benchmark(CLI::App& app) {
       add_benchmark(app, "probe", "Lossless packet rate and memory of a real probe process",
                     [arguments] { return run_benchmark(*arguments); });
   command.option_defaults()->always_capture_default();
-  command.add_option("--input", arguments->input, "af_packet needs root for a network namespace")
-      ->check(CLI::IsMember({"pcap_stream", "af_packet"}));
+  command
+      .add_option("--input", arguments->input, "A live input needs root for a network namespace")
+      ->check(CLI::IsMember({"pcap_stream", "af_packet", "xdp"}));
   command.add_option("--mpps", arguments->rates_mpps, "Rising rates, tried until one has a loss")
       ->check(CLI::Range(0.01, 200.0));
   command.add_option("--duration-s", arguments->duration_s, "Duration of each rate")

@@ -1,22 +1,18 @@
 #include "bench/probe_process.h"
 
-#include <sched.h>
 #include <sys/wait.h>
 
 #include <csignal>
 
+#include "bench/benchmark.h"
+#include "bench/probe_senders.h"
 #include "capture/sockets.h"
 #include "http/http_client.h"
 #include "lab/cluster/processes.h"
+#include "packet/traffic_filter.h"
 
 namespace bifrost::bench {
 namespace {
-
-// Selects the frames of packet_builder.h, and not the benchmark's own loopback connections.
-constexpr std::string_view kAfPacketSettings = R"(type = "af_packet"
-interface = "lo"
-direction = "mac"
-local_macs = ["02:00:00:00:00:01"])";
 
 Result<double> find_number_after(const std::string& text, std::string_view label) {
   const size_t position = text.find(label);
@@ -27,13 +23,10 @@ Result<double> find_number_after(const std::string& text, std::string_view label
 // Restricts a new process to the last `core_count` of the CPUs that this thread may use.
 Result<pid_t> spawn_on_cores(const lab::Command& command, const std::filesystem::path& log_file,
                              int core_count) {
-  cpu_set_t allowed;
-  sched_getaffinity(0, sizeof(allowed), &allowed);
-  cpu_set_t chosen = allowed;
-  for (int cpu = 0; CPU_COUNT(&chosen) > core_count; ++cpu) CPU_CLR(cpu, &chosen);
-  sched_setaffinity(0, sizeof(chosen), &chosen);
+  const std::vector<int> cpus = list_thread_cpus();
+  set_thread_cpus(std::span(cpus).last(std::min<size_t>(core_count, cpus.size())));
   Result<pid_t> pid = lab::spawn_process(command, log_file);
-  sched_setaffinity(0, sizeof(allowed), &allowed);
+  set_thread_cpus(cpus);
   return pid;
 }
 
@@ -59,7 +52,7 @@ Result<std::unique_ptr<TlsTransport>> ProbeProcess::start_probe(
   }
   const Endpoint listen = get_local_endpoint(reservations[0]);
   metrics_ = get_local_endpoint(reservations[1]);
-  if (!options.uses_af_packet) feed_ = get_local_endpoint(reservations[2]);
+  if (options.input_settings.empty()) feed_ = get_local_endpoint(reservations[2]);
   BIFROST_TRY(write_files(ca, listen, options));
   for (FileDescriptor& socket : reservations) socket = FileDescriptor();
 
@@ -71,9 +64,16 @@ Result<std::unique_ptr<TlsTransport>> ProbeProcess::start_probe(
   transport->set_peers({{node_, listen}});
   const Timer timeout = loop.schedule(30s, [&loop] { loop.stop(); });
   loop.run();
-  if (transport->get_peer_status(node_)) return transport;
-  return make_error(ErrorCode::kUnavailable, "the probe did not start: {}",
-                    lab::read_log_tail(log_file));
+  if (!transport->get_peer_status(node_)) {
+    return make_error(ErrorCode::kUnavailable, "the probe did not start: {}",
+                      lab::read_log_tail(log_file));
+  }
+  wire::Envelope message;
+  const wire::Prefix network = to_wire(make_prefix(kProbeVictim, 16));
+  *message.mutable_probe_setup()->add_own_prefixes() = network;
+  *message.mutable_probe_setup()->add_protected_prefixes() = network;
+  transport->send(node_, message);
+  return transport;
 }
 
 Result<> ProbeProcess::write_files(const CertifiedKey& ca, const Endpoint& listen,
@@ -85,7 +85,7 @@ Result<> ProbeProcess::write_files(const CertifiedKey& ca, const Endpoint& liste
   BIFROST_TRY(write_file_atomically(directory / "node.key", to_pem(probe.key), 0600));
   const std::string input_settings =
       feed_ ? fmt::format("type = \"pcap_stream\"\ndirection = \"out\"\nlisten = \"{}\"", *feed_)
-            : std::string(kAfPacketSettings);
+            : options.input_settings;
   return write_file_atomically(
       directory / "probe.toml",
       fmt::format(R"(asn = {}
@@ -96,28 +96,33 @@ data_directory = "data"
 link_rate_pps = {}
 tls = {{ ca_file = "ca.crt", certificate_file = "node.crt", key_file = "node.key" }}
 [[inputs]]
-thread_count = {}
+{}
 {}
 )",
                   node_.asn.value, node_.name, listen, metrics_, options.link_rate.pps,
-                  options.capture_thread_count, input_settings));
+                  options.capture_thread_count
+                      ? fmt::format("thread_count = {}", *options.capture_thread_count)
+                      : "",
+                  input_settings));
 }
 
 Result<uint64_t> ProbeProcess::read_packet_count() const {
   BIFROST_ASSIGN(const auto client, HttpClient::create({to_string(metrics_)}));
   BIFROST_ASSIGN(const HttpResponse response, client->send({"GET", "/metrics"}));
-  return find_number_after(response.body, R"(bifrost_probe_packets_total{direction="out"})");
+  BIFROST_ASSIGN(
+      double count,
+      find_number_after(response.body, R"(bifrost_probe_packets_total{direction="out"})"));
+  for (const char* name :
+       {"\nbifrost_probe_kernel_drops_total", "\nbifrost_probe_overload_drops_total"})
+    count -= find_number_after(response.body, name).value_or(0);
+  return uint64_t(std::max(count, 0.0));
 }
 
 Result<ProcessUsage> ProbeProcess::read_usage() const {
-  clockid_t clock = 0;
-  timespec cpu_time{};
-  if (clock_getcpuclockid(*pid_, &clock) != 0 || clock_gettime(clock, &cpu_time) != 0) {
-    return make_error(ErrorCode::kUnavailable, "the probe process has ended");
-  }
+  BIFROST_ASSIGN(const Duration cpu_time, read_process_cpu_time(*pid_));
   BIFROST_ASSIGN(const std::string status, read_file(fmt::format("/proc/{}/status", *pid_)));
   BIFROST_ASSIGN(const double peak_resident_kib, find_number_after(status, "VmHWM:"));
-  return ProcessUsage{1s * cpu_time.tv_sec + 1ns * cpu_time.tv_nsec, peak_resident_kib / 1024};
+  return ProcessUsage{cpu_time, peak_resident_kib / 1024};
 }
 
 }  // namespace bifrost::bench

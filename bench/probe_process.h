@@ -10,10 +10,10 @@
 namespace bifrost::bench {
 
 struct ProbeProcessOptions {
-  PacketRate link_rate;
-  bool uses_af_packet = false;
-  size_t capture_thread_count = 1;
-  int core_count = 4;  // The process may run only on this many CPUs.
+  PacketRate link_rate{2e6};
+  std::string input_settings;                  // Of an outbound live input. Empty: a pcap stream.
+  std::optional<size_t> capture_thread_count;  // Absent: the default.
+  int core_count = 4;                          // The process may run only on this many CPUs.
 };
 
 struct ProcessUsage {
@@ -25,14 +25,16 @@ class ProbeProcess {
  public:
   ~ProbeProcess();
 
-  // Returns the transport of a manager once it is connected to the probe. Call once.
+  // Returns the transport of a manager once it is connected to the probe, and has told it that
+  // kProbeVictim is an own host. Call once.
   Result<std::unique_ptr<TlsTransport>> start_probe(AsioLoop& loop,
                                                     const ProbeProcessOptions& options);
 
   const NodeId& get_node() const { return node_; }
-  // Absent with AF_PACKET, which captures on the loopback interface.
+  // Absent with a live input.
   const std::optional<Endpoint>& get_feed() const { return feed_; }
 
+  // Without the packets that the input lost.
   Result<uint64_t> read_packet_count() const;
   Result<ProcessUsage> read_usage() const;
 

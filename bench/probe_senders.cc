@@ -7,6 +7,7 @@
 
 #include <random>
 
+#include "bench/benchmark.h"
 #include "capture/sockets.h"
 #include "common/protocol_limits.h"
 #include "packet/packet_builder.h"
@@ -51,6 +52,11 @@ class Chunk {
   }
   bool send_frames(int socket) {
     return sendmmsg(socket, messages_.data(), kChunkPacketCount, 0) == kChunkPacketCount;
+  }
+  // Sends variants of the frame at `index`.
+  bool generate_frames(const XdpGenerator& generator, size_t index, uint32_t sequence) {
+    store_big_u32(get_frame(index) + kSequenceOffset, sequence);
+    return generator.send_frames({get_frame(index), kFrameSize}, kChunkPacketCount);
   }
   DigestInput get_input(size_t index) {
     return parse_packet({get_frame(index), kFrameSize}, LinkType::kEthernet)->input;
@@ -107,22 +113,30 @@ void ProbeSenders::send_packets(int socket, bool is_stream, size_t thread_index,
                                 TimePoint start, TimePoint end) {
   const SystemClock clock;
   Chunk chunk(thread_index);
+  const std::vector<int> cpus = list_thread_cpus();
+  if (generator_) set_thread_cpus({&cpus[thread_index % cpus.size()], 1});
   for (uint64_t chunk_count = 0;; ++chunk_count) {
     const uint64_t sent_count = chunk_count * kChunkPacketCount;
     const TimePoint due_time = start + from_seconds(double(sent_count) / rate.pps);
-    chunk.set_sequences(sent_count);
+    const size_t sampled_index = chunk_count % kChunkPacketCount;
+    if (!generator_) chunk.set_sequences(sent_count);
     std::this_thread::sleep_until(due_time);
-    if (clock.now() >= end) return;
-    if (!(is_stream ? chunk.send_records(socket) : chunk.send_frames(socket))) return;
+    if (clock.now() >= end) break;
+    const bool is_sent = generator_  ? chunk.generate_frames(*generator_, sampled_index, sent_count)
+                         : is_stream ? chunk.send_records(socket)
+                                     : chunk.send_frames(socket);
+    if (!is_sent) break;
 
     const std::lock_guard lock(mutex_);
     const TimePoint now = clock.now();
     totals_.packet_count += kChunkPacketCount;
     totals_.max_lag = std::max(totals_.max_lag, now - due_time);
     if (sent_packets_.empty() || now - sent_packets_.back().time >= 1ms) {
-      sent_packets_.push_back({chunk.get_input(chunk_count % kChunkPacketCount), now});
+      sent_packets_.push_back({chunk.get_input(sampled_index), now});
     }
   }
+  const std::lock_guard lock(mutex_);
+  totals_.cpu_time += read_thread_cpu_time();
 }
 
 std::optional<Sample> ProbeSenders::choose_sent_packet(uint64_t random) const {

@@ -7,6 +7,7 @@
 #include <thread>
 #include <vector>
 
+#include "bench/xdp_generator.h"
 #include "common/files.h"
 #include "common/packet_rate.h"
 #include "packet/sample_batch.h"
@@ -17,11 +18,15 @@ inline constexpr IpAddress kProbeVictim{false, {198, 18, 0, 1}};
 
 struct SenderTotals {
   uint64_t packet_count = 0;
-  Duration max_lag{};  // Behind the schedule.
+  Duration max_lag{};   // Behind the schedule.
+  Duration cpu_time{};  // With the kernel's share of a live input.
 };
 
 class ProbeSenders {
  public:
+  // With a `generator`, the threads use that instead.
+  explicit ProbeSenders(std::optional<XdpGenerator> generator) : generator_(std::move(generator)) {}
+
   // Each thread sends a pcap stream to `feed`. Without one, it sends frames to the loopback
   // interface, which must be that of an isolated network namespace.
   Result<> start_threads(const std::optional<Endpoint>& feed, size_t thread_count, PacketRate rate,
@@ -37,6 +42,7 @@ class ProbeSenders {
   void send_packets(int socket, bool is_stream, size_t thread_index, PacketRate rate,
                     TimePoint start, TimePoint end);
 
+  const std::optional<XdpGenerator> generator_;
   mutable std::mutex mutex_;
   std::vector<Sample> sent_packets_;  // About one per millisecond.
   SenderTotals totals_;
