@@ -51,7 +51,8 @@ include(cmake/Modules.cmake)
 add_subdirectory(proto)
 # A module depends only on those before it. reflection follows the subdirectories of incident.
 foreach(module common packet digest roster trace profile evidence lease catalog incident reflection
-               store xdp capture rpc http dataplane probe flow manager enforcer api onboarding cli app)
+               store xdp capture rpc http dataplane publication probe flow manager enforcer api
+               onboarding cli app)
   add_subdirectory(src/${module})
 endforeach()
 add_subdirectory(lab)

@@ -531,6 +531,87 @@ paths:
                   roster_version: {type: integer}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/roster:
+    get:
+      operationId: getRosterStatus
+      summary: Ask every member for its roster version and release
+      responses:
+        "200":
+          description: The versions, within 3 s.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, newest_version, auto_install, members]
+                properties:
+                  version: {type: integer, description: The installed one.}
+                  newest_version: {type: integer, description: Installed or received from a peer.}
+                  auto_install: {type: boolean}
+                  members:
+                    type: array
+                    items:
+                      type: object
+                      required: [asn, name, contact, roster_version, release]
+                      properties:
+                        asn: {type: integer}
+                        name: {type: string}
+                        contact: {type: string}
+                        roster_version: {type: [integer, "null"], description: Null if unreached.}
+                        release: {type: [string, "null"], description: Also null for commit 3ceab89.}
+                        unreached_reason: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/prefixes:
+    get:
+      operationId: listPrefixes
+      summary: List a member's prefixes, as this manager validates them
+      parameters:
+        - {name: asn, in: query, description: By default this member., schema: {type: string}}
+        - {name: state, in: query, schema: {enum: [all, valid, invalid], default: all}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 1000}}
+        - {name: after, in: query, description: The `next` of an earlier response., schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Prefixes"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: changePrefixes
+      summary: Publish and withdraw up to 4,096 prefixes
+      description: The response lists the prefixes of the request, once this manager applies the change.
+      security: [token: [operator]]
+      parameters: [$ref: "#/components/parameters/IfMatch"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                add: {type: array, items: {type: string}}
+                withdraw: {type: array, items: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Prefixes"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: replacePrefixes
+      summary: Replace the prefixes of the source `api`
+      description: The body has at most 64 MiB. The response lists the member's invalid prefixes.
+      security: [token: [operator]]
+      parameters: [$ref: "#/components/parameters/IfMatch"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [prefixes]
+              properties:
+                prefixes: {type: array, maxItems: 2000000, items: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Prefixes"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/status:
     get:
       operationId: getStatus
@@ -713,6 +794,43 @@ components:
       content: {application/octet-stream: {}}
 
   responses:
+    Prefixes:
+      description: Prefixes in address order, with the counts of the whole member.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [asn, prefixes, next, valid_count, invalid_count, source_counts, rpki, bmp_routers]
+            properties:
+              asn: {type: integer}
+              prefixes:
+                type: array
+                items:
+                  type: object
+                  required: [prefix, sources, validated_by, protected]
+                  properties:
+                    prefix: {type: string}
+                    sources: {type: array, items: {type: string}, description: "`roster`, `api` or `bmp/ROUTER`."}
+                    validated_by: {enum: [roster, roa, customer_roa, grant, null]}
+                    protected: {type: boolean, description: Also through a prefix that contains it.}
+              next: {type: [string, "null"]}
+              valid_count: {type: integer}
+              invalid_count: {type: integer}
+              source_counts: {type: object, additionalProperties: {type: integer}}
+              rpki:
+                type: [object, "null"]
+                description: Null without a configured cache.
+                properties:
+                  connected_cache: {type: [string, "null"]}
+                  sync_unix_s: {type: [number, "null"], description: Null without unexpired data.}
+                  roa_count: {type: integer}
+              bmp_routers:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    address: {type: string}
+                    connected: {type: boolean}
     Incident:
       description: The incident. Status 201 means that the alert opened it.
       content: {application/json: {schema: {$ref: "#/components/schemas/Incident"}}}
@@ -1269,6 +1387,8 @@ components:
         asn: {type: integer}
         contact: {type: string}
         manager: {type: string, description: The name of a neighbor's manager.}
+        roster_version: {type: integer, description: The installed one; for commit 3ceab89 the newest that it knows.}
+        release: {type: [string, "null"], description: Null for commit 3ceab89.}
         last_seen_unix_s: {$ref: "#/components/schemas/LastSeen"}
         consequence: {type: string, description: Of the disconnection.}
         connected: {type: boolean}

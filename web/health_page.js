@@ -121,6 +121,7 @@ function renderManagers(status) {
     'Member': (peer) => [h('b', {}, peer.label), renderNote(peer.contact)],
     'Manager': (peer) => peer.manager,
     'State': renderState,
+    'Roster': (peer) => String(peer.roster_version || '–'),
     'Round trip': (peer) => (peer.connected ? `${Number(peer.round_trip_ms).toFixed(1)} ms` : '–'),
     'Clock skew': renderClockOffset,
   }, 'No replicas or neighbors.');

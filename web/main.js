@@ -1,4 +1,5 @@
 // Sign-in, navigation and polling.
+import {loadAlliancePage} from './alliance_page.js';
 import {
   callApi, callPublicApi, clearToken, downloadToken, hasToken, RefusalError,
 } from './api.js';
@@ -46,6 +47,7 @@ async function loadPage(context) {
   if (status !== null) {
     if (section === 'leases') return loadLeasesPage(context);
     if (section === 'health') return renderHealthPage({...context, status});
+    if (section === 'alliance') return loadAlliancePage();
     if (section === 'audit') return loadAuditPage(argument);
   }
   if (section !== 'incidents') return renderNotFoundPage(`There is no page ${location.hash}.`);
@@ -98,6 +100,7 @@ function renderNavigation({session, status, leases}) {
         leases.length > 0 && renderBadge('neutral', String(leases.length))),
       renderLink('health', 'Health',
         unhealthyCount > 0 && renderBadge('critical', `${unhealthyCount} unhealthy`)),
+      renderLink('alliance', 'Alliance'),
       renderLink('audit', 'Audit log'),
     ],
     h('div.identity', {},

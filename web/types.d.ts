@@ -231,6 +231,28 @@ interface Peer {
   clock_offset_ms?: number;
   last_seen_unix_s?: number | null;
   consequence?: string;
+  roster_version?: number;
+}
+
+interface RosterStatus {
+  version: number;
+  newest_version: number;
+  auto_install: boolean;
+  members: {
+    asn: number;
+    name: string;
+    contact: string;
+    roster_version: number | null;
+    release: string | null;
+    unreached_reason?: string;
+  }[];
+}
+
+interface PrefixList {
+  prefixes: {prefix: string; sources: string[]; validated_by: string | null}[];
+  next: string | null;
+  valid_count: number;
+  invalid_count: number;
 }
 
 interface Probe extends Peer {

@@ -1,4 +1,4 @@
-bifrost_add_module(api bifrost_capture bifrost_http bifrost_manager bifrost_rpc PkgConfig::jose)
+bifrost_add_module(api bifrost_capture bifrost_http bifrost_manager bifrost_publication bifrost_rpc PkgConfig::jose)
 target_compile_definitions(bifrost_api PRIVATE BIFROST_VERSION="${PROJECT_VERSION}")
 
 file(GLOB embedded_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/web/*)

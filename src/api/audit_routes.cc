@@ -11,11 +11,12 @@ namespace {
 
 constexpr size_t kDefaultPageSize = 100;
 constexpr auto kAuditActions = std::to_array<std::string_view>(
-    {"incident_opened", "alert_repeated", "incident_closed", "incident_changed",
-     "tolerated_rate_set", "link_override_set", "vector_inferred", "flood_measured",
-     "lease_requested", "lease_accepted", "lease_refused", "lease_approved", "lease_revoked",
-     "lease_revoked_all", "lease_ended", "lease_incident_closed", "note_added", "policy_changed",
-     "access_changed", "sessions_ended"});
+    {"incident_opened",    "alert_repeated",    "incident_closed",  "incident_changed",
+     "tolerated_rate_set", "link_override_set", "vector_inferred",  "flood_measured",
+     "lease_requested",    "lease_accepted",    "lease_refused",    "lease_approved",
+     "lease_revoked",      "lease_revoked_all", "lease_ended",      "lease_incident_closed",
+     "roster_changed",     "keys_changed",      "prefixes_changed", "note_added",
+     "policy_changed",     "access_changed",    "sessions_ended"});
 
 std::string format_cursor(const wire::Event& event) {
   return fmt::format("{}-{}", event.logical_time(), event.writer_id());
@@ -90,8 +91,8 @@ class AuditFilter {
 
   bool operator()(const wire::Event& event) const {
     const WallTime time = from_unix_ms(get_record_unix_ms(event));
-    return list_filter_.selects_interval(time, time) && !event.has_lease_samples() && !event.incident().has_snapshot() &&
-           !event.has_incident_merge() &&
+    return list_filter_.selects_interval(time, time) && !event.has_lease_samples() &&
+           !event.incident().has_snapshot() && !event.has_incident_merge() &&
            !redundant_copies_.contains({event.writer_id(), event.sequence()}) &&
            (incident_ids_.empty() || concerns_incident(event, incident_ids_)) &&
            (actor_.empty() || normalize_text(event.actor()) == actor_) &&
@@ -140,7 +141,8 @@ void send_audit_page(Manager& manager, const AuditFilter& is_selected, EventOrde
   const auto fills_page = [filter](const wire::Event& event) {
     return filter->precedes_start(event) || (*filter)(event);
   };
-  if (!filter->needs_incident_ids()) return log.read_backward(end, page_size, fills_page, send_page);
+  if (!filter->needs_incident_ids())
+    return log.read_backward(end, page_size, fills_page, send_page);
   const auto collect_ids = [filter](const wire::Event& event) {
     filter->collect_incident_ids(event);
     return false;
@@ -175,13 +177,13 @@ Result<> list_audit_records(Manager& manager, const ApiCall& call) {
 }  // namespace
 
 void add_audit_routes(std::vector<Route>& routes) {
-  routes.push_back(
-      {.method = "GET",
-       .path = "/v1/audit",
-       .handle = list_audit_records,
-       .access = Access::kReadOnly,
-       .query_names = {"action", "actor", "before", "destination", "incident", "limit", "since", "until"},
-       .needs_history = true});
+  routes.push_back({.method = "GET",
+                    .path = "/v1/audit",
+                    .handle = list_audit_records,
+                    .access = Access::kReadOnly,
+                    .query_names = {"action", "actor", "before", "destination", "incident", "limit",
+                                    "since", "until"},
+                    .needs_history = true});
 }
 
 }  // namespace bifrost

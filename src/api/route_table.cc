@@ -1,3 +1,4 @@
+#include "api/membership_routes.h"
 #include "api/route.h"
 
 namespace bifrost {
@@ -12,6 +13,8 @@ std::vector<Route> list_routes() {
   add_audit_routes(routes);
   add_session_routes(routes);
   add_status_routes(routes);
+  add_prefix_routes(routes);
+  add_roster_routes(routes);
   add_console_routes(routes);
   return routes;
 }

@@ -1,3 +1,6 @@
+#include <ranges>
+
+#include "api/membership_routes.h"
 #include "api/resources.h"
 #include "api/route.h"
 #include "api/versions.h"
@@ -116,6 +119,7 @@ void add_peer_managers(Manager& manager, const Member& local_member, Json& statu
     Json json =
         convert_peer(transport.get_peer_status({local_member.asn, Role::kManager, replica.name}));
     json["name"] = replica.name;
+    add_peer_versions(manager, {local_member.asn, Role::kManager, replica.name}, json);
     status["replicas"].push_back(std::move(json));
   }
   for (const Asn asn : local_member.neighbors) {
@@ -124,6 +128,7 @@ void add_peer_managers(Manager& manager, const Member& local_member, Json& statu
       Json json = convert_peer(transport.get_peer_status({asn, Role::kManager, peer.name}));
       json.update(convert_member(neighbor));
       json["manager"] = peer.name;
+      add_peer_versions(manager, {asn, Role::kManager, peer.name}, json);
       status["neighbors"].push_back(std::move(json));
     }
   }
@@ -150,6 +155,16 @@ std::vector<std::string> list_errors(Manager& manager) {
     errors.push_back("this replica cannot store changes: " + error->message);
   }
   return errors;
+}
+
+// GET /v1/prefixes has the remaining published ones.
+std::vector<Prefix> list_first_prefixes(const Member& member) {
+  constexpr size_t kMaxPublishedCount = 16;
+  std::vector<Prefix> prefixes = member.prefixes;
+  if (!member.published) return prefixes;
+  for (const auto* list : {&member.published->own, &member.published->delegated})
+    std::ranges::copy(*list | std::views::take(kMaxPublishedCount), std::back_inserter(prefixes));
+  return prefixes;
 }
 
 Result<> get_status(Manager& manager, const ApiCall& call) {
@@ -181,7 +196,7 @@ Result<> get_status(Manager& manager, const ApiCall& call) {
                            [](const Link& link) { return link.is_edge() && !link.probe; })},
       {"enforcers", convert_all(manager.get_orders().list_enforcers(), convert_enforcer)}};
   if (member) {
-    status["prefixes"] = convert_prefixes(member->prefixes);
+    status["prefixes"] = convert_prefixes(list_first_prefixes(*member));
     add_peer_managers(manager, *member, status);
   }
   explain_disconnections(manager, status);

@@ -65,16 +65,20 @@ Result<> check_manager_files(const ManagerConfig& config) {
   for (const TokenConfig& token : config.api.tokens) warn_if_world_readable(token.file);
   if (const std::optional<OidcConfig>& oidc = config.api.oidc) {
     BIFROST_TRY(OidcProvider::create(oidc->provider));
-    if (const path& file = oidc->provider.client_secret_file; !file.empty()) warn_if_world_readable(file);
+    if (const path& file = oidc->provider.client_secret_file; !file.empty())
+      warn_if_world_readable(file);
   }
   if (config.webhook) BIFROST_TRY(WebhookSender::create(*config.webhook));
   if (config.api.tls) BIFROST_TRY(check_tls_files(*config.api.tls));
-  BIFROST_ASSIGN(const Membership membership, read_membership(config.roster, config.node.id.asn));
+  BIFROST_ASSIGN(const Membership membership,
+                 read_membership(config.roster, config.node.id.asn, config.node.data_directory));
   warn_if_world_readable(config.roster.signing_key_file);
   BIFROST_TRY(
       check_accepted_version(*membership.roster, config.roster.file, config.node.data_directory));
   BIFROST_TRY(check_received_roster(membership, config.roster.file, config.node.data_directory));
-  return check_roster_entry(config, *membership.roster, credentials.node);
+  const auto newer =
+      read_auto_installed_roster(config.roster, config.node.id.asn, config.node.data_directory);
+  return check_roster_entry(config, newer ? newer->roster : *membership.roster, credentials.node);
 }
 
 // Infers the role from the tables that only it has.

@@ -92,6 +92,8 @@ void read_link_probes(const TomlTable& table, const PeerAddresses& own_nodes, As
 Result<ManagerConfig> parse_manager_config(const TomlTable& root) {
   ManagerConfig config{.node = read_node_config(root, Role::kManager),
                        .roster = read_roster_config(root),
+                       .rpki = read_rpki_config(root),
+                       .bmp = read_bmp_config(root),
                        .api = read_api_config(root),
                        .policy = read_policy(root.get_table("policy"))};
   config.verdict_policy =

@@ -6,6 +6,7 @@
 #include "api/api_config.h"
 #include "api/webhook_sender.h"
 #include "app/node_config.h"
+#include "app/publication_config.h"
 #include "catalog/prefix_settings.h"
 #include "common/link.h"
 #include "flow/flow_receiver.h"
@@ -19,6 +20,8 @@ namespace bifrost {
 struct ManagerConfig {
   NodeConfig node;
   RosterConfig roster;
+  RpkiConfig rpki;
+  BmpConfig bmp;
   ApiConfig api;
   Policy policy;
   std::vector<PrefixSettings> prefixes;

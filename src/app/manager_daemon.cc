@@ -13,6 +13,7 @@
 #include "app/settings_audit.h"
 #include "manager/manager.h"
 #include "manager/manager_metrics.h"
+#include "publication/publication_service.h"
 #include "roster/roster_exchange.h"
 #include "store/sqlite_storage.h"
 
@@ -38,6 +39,13 @@ void replace_link_nodes(const PeerAddresses& reloaded, PeerAddresses& own_nodes)
   }
 }
 
+// NodeRuntime reports invalid files, and does not apply them.
+void audit_certificates(const NodeConfig& config, MembershipAudit& audit) {
+  const Result<TlsCredentials> credentials = load_credentials(config);
+  const auto lists = read_revocation_lists(config.tls.ca_file);
+  if (credentials && lists) audit.set_certificates(credentials->node.certificate, *lists);
+}
+
 Result<> check_history(const ReplicatedLog& log) {
   if (const std::optional<Error>& error = log.get_write_error()) return tl::unexpected(*error);
   if (log.get_state() != HistoryState::kPossiblyStale) return {};
@@ -58,13 +66,14 @@ Result<> run_manager(const std::filesystem::path& config_path) {
 
   BIFROST_ASSIGN(const auto roster_loader,
                  RosterLoader::create(loop, config.roster, config.node.id.asn, data_directory));
-  boost::asio::thread_pool roster_reader(1);
-  roster_loader->set_read_executor([&](const auto& work, const auto& on_done) {
-    boost::asio::post(roster_reader, [&loop, work, on_done] {
+  boost::asio::thread_pool background_thread(1);
+  const BackgroundExecutor run_in_background = [&](const auto& work, const auto& on_done) {
+    boost::asio::post(background_thread, [&loop, work, on_done] {
       work();
       loop.post(on_done);
     });
-  });
+  };
+  roster_loader->set_read_executor(run_in_background);
   RosterHolder& roster = roster_loader->get_holder();
   PeerAddresses own_nodes = config.own_nodes;
   Timer replica_removal_timer;
@@ -73,7 +82,7 @@ Result<> run_manager(const std::filesystem::path& config_path) {
     replica_removal_timer = loop.schedule(
         kReplicaRemovalDelay, [&] { transport.apply_roster(*roster.get(), own_nodes); });
   };
-  roster.subscribe(update_peers);
+  roster.subscribe_to_members(update_peers);
   update_peers();
   // Subscribes after `update_peers`, so a revoked member gets no announcement.
   RosterExchange roster_exchange(loop, transport, *roster_loader);
@@ -82,7 +91,15 @@ Result<> run_manager(const std::filesystem::path& config_path) {
   Manager manager({loop, transport, roster, roster_loader->get_signer(), *storage}, config.links,
                   config.policy);
   manager.get_incidents().set_prefix_settings(config.prefixes, config.verdict_policy);
-  BIFROST_ASSIGN(const auto api, ApiServer::start(config.api, loop, manager, roster, roster_loader->get_signer()));
+  PublicationService publications(
+      {loop, run_in_background, transport, *roster_loader, roster_exchange, manager.get_registers(),
+       manager.get_log(), manager.get_requester()},
+      config.rpki, config.bmp, data_directory);
+  manager.set_publications(publications);
+  BIFROST_TRY(publications.start());
+  audit_certificates(config.node, publications.get_audit());
+  BIFROST_ASSIGN(const auto api,
+                 ApiServer::start(config.api, loop, manager, roster, roster_loader->get_signer()));
   LeaseSampler lease_sampler(manager);
   BIFROST_TRY(manager.start());
   SettingsAuditor settings_auditor(config.node, manager.get_log());
@@ -111,7 +128,10 @@ Result<> run_manager(const std::filesystem::path& config_path) {
       return tl::unexpected(*error);
     return check_history(manager.get_log());
   });
-  runtime->add_reload_handler([&] { roster_loader->reload(); });
+  runtime->add_reload_handler([&] {
+    roster_loader->reload();
+    audit_certificates(config.node, publications.get_audit());
+  });
   runtime->add_settings_reloader("[api], [policy], [[prefixes]] and [[links]]", [&]() -> Result<> {
     BIFROST_ASSIGN(const ManagerConfig reloaded, read_manager_config(config_path));
     BIFROST_TRY(api->reload(reloaded.api));
@@ -123,6 +143,8 @@ Result<> run_manager(const std::filesystem::path& config_path) {
     return {};
   });
   runtime->run();
+  background_thread.stop();
+  background_thread.join();  // Its work refers to the objects above.
   return {};
 }
 

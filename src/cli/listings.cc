@@ -77,16 +77,18 @@ Section describe_enforcers(const Json& enforcers) {
 }
 
 Section describe_peer_managers(const Json& status) {
-  Section section{.title = "Other managers",
-                  .column_names = {"Member", "Manager", "State", "Round trip", "Clock offset"}};
-  for (const Json& replica : status.at("replicas")) {
-    section.rows.push_back(append_connection({"(replica)", replica.at("name")}, replica));
-  }
+  Section section{
+      .title = "Other managers",
+      .column_names = {"Member", "Manager", "State", "Round trip", "Clock offset", "Roster"}};
+  const auto add_row = [&](TableRow row, const Json& peer) {
+    section.rows.emplace_back(append_connection(std::move(row), peer))
+        .push_back(peer.contains("roster_version") ? peer.at("roster_version").dump() : "-");
+  };
+  for (const Json& replica : status.at("replicas"))
+    add_row({"(replica)", replica.at("name")}, replica);
   const MemberDirectory members(status.at("neighbors"));
-  for (const Json& neighbor : status.at("neighbors")) {
-    section.rows.push_back(append_connection(
-        {members.get_label(neighbor.at("asn")), neighbor.at("manager")}, neighbor));
-  }
+  for (const Json& neighbor : status.at("neighbors"))
+    add_row({members.get_label(neighbor.at("asn")), neighbor.at("manager")}, neighbor);
   return section;
 }
 
@@ -160,7 +162,8 @@ std::string describe_incident_record(const Json& record) {
 Section describe_cursor(const Json& response, std::string_view subject) {
   const Json& cursor = get_field(response, "next");
   if (cursor.is_null()) return {};
-  return {.paragraph = fmt::format("For older {}, add --before {}", subject, cursor.get<std::string>())};
+  return {.paragraph =
+              fmt::format("For older {}, add --before {}", subject, cursor.get<std::string>())};
 }
 
 }  // namespace
@@ -229,14 +232,17 @@ Document describe_session(const Json& response) {
                {"Name", response.at("name")},
                {"Role", response.at("role")},
                {"Member", describe_asn(response.at("asn"))},
-               {"Prefixes", prefixes.is_null() ? "all"
-                                : fmt::to_string(fmt::join(prefixes.get<std::vector<std::string>>(), ", "))}}}};
+               {"Prefixes",
+                prefixes.is_null()
+                    ? "all"
+                    : fmt::to_string(fmt::join(prefixes.get<std::vector<std::string>>(), ", "))}}}};
 }
 
 Document describe_sign_out(const Json& response) {
   const Json& name = response.at("signed_out");
-  return {{.paragraph = name.is_null() ? "This token is no session, so it stays valid."
-                                       : "The sessions of " + name.get<std::string>() + " have ended."}};
+  return {{.paragraph = name.is_null()
+                            ? "This token is no session, so it stays valid."
+                            : "The sessions of " + name.get<std::string>() + " have ended."}};
 }
 
 Document describe_audit_log(const Json& response) {

@@ -1,13 +1,14 @@
 #include "cli/onboarding_commands.h"
 
 #include "api/document.h"
+#include "cli/membership_commands.h"
 #include "common/command.h"
 #include "common/ifindex.h"
 #include "onboarding/member_keys.h"
 #include "onboarding/member_layout.h"
-#include "onboarding/member_setup.h"
+#include "onboarding/member_links.h"
 #include "onboarding/roster_editing.h"
-#include "roster/roster_file.h"
+#include "roster/roster_diff.h"
 
 namespace bifrost {
 namespace {
@@ -36,6 +37,7 @@ struct Arguments {
   NodeId node;
   std::vector<SerialNumber> serial_numbers;
   int lifetime_days = kDefaultCertificateLifetime / std::chrono::days(1);
+  int grace_s = 60;
 
   Duration get_lifetime() const { return std::chrono::days(lifetime_days); }
   path get_trust_file() const { return trust_file.value_or(kTrustFile); }
@@ -81,9 +83,10 @@ CLI::App& add_file_command(CLI::App& parent, const char* name, const char* descr
   set_command_action(command, [compute_changes = std::move(compute_changes), hint]() -> Result<> {
     BIFROST_ASSIGN(const FileChanges changes, compute_changes());
     BIFROST_TRY(write_changes(changes));
-    for (const FileChange& change : changes) fmt::print("wrote {}\n", change.path.native());
-    if (changes.empty()) fmt::print("no change\n");
-    if (hint != nullptr) fmt::print("{}\n", hint);
+    for (const FileChange& change : changes)
+      fmt::print("{} {}\n", change.is_removal ? "removed" : "wrote", change.path.native());
+    if (changes.empty() || hint != nullptr)
+      fmt::print("{}\n", changes.empty() ? "no change" : hint);
     return {};
   });
   return command;
@@ -107,6 +110,12 @@ void add_member_options(CLI::App& command, Arguments& arguments) {
       ->required();
   add_parsed_option(command, "--prefix", "PREFIX", setup.member.prefixes, parse_prefix,
                     "Destinations that this member may protect")
+      ->delimiter(',');
+  add_parsed_option(command, "--grant", "PREFIX", setup.member.grants, parse_prefix,
+                    "Blocks from which this member may publish prefixes without a ROA")
+      ->delimiter(',');
+  add_parsed_option(command, "--customer-asn", "ASN", setup.member.customer_asns, parse_asn,
+                    "Customers whose ROAs let this member publish their prefixes")
       ->delimiter(',');
   add_parsed_option(command, "--manager", "HOST:PORT", arguments.manager_addresses, parse_endpoint,
                     "Where neighbors reach each manager replica")
@@ -152,6 +161,12 @@ void add_link_options(CLI::App& command, LinkSetup& setup) {
       ->excludes(probe, feed_in, exporter);
 }
 
+void add_lifetime_option(CLI::App& command, Arguments& arguments) {
+  command.add_option("--lifetime-days", arguments.lifetime_days, "Validity period")
+      ->check(CLI::Range(1, 3650))
+      ->capture_default_str();
+}
+
 void add_member_commands(CLI::App& app, const ArgumentsPointer& arguments) {
   CLI::App& group = add_command_group(app, "member", "Set up this member and rotate its keys");
   const auto initialize = [arguments] {
@@ -173,6 +188,25 @@ void add_member_commands(CLI::App& app, const ArgumentsPointer& arguments) {
           [arguments] { return add_link(arguments->directory, arguments->link); },
           "Reload the managers and enforcers that are running."),
       arguments->link);
+  add_file_command(
+      group, "remove-link", "Remove a link, with its probe's configuration and certificate",
+      [arguments] { return remove_link(arguments->directory, arguments->link.link.id); },
+      "Stop the link's own probe, and reload the other daemons.")
+      .add_option("link", arguments->link.link.id.value, "Name of the link")
+      ->required();
+  CLI::App& rotate = add_file_command(
+      group, "rotate-node-keys",
+      "Replace the signing key and every node's key, without a new roster",
+      [arguments] {
+        return rotate_node_keys(arguments->directory, arguments->get_lifetime(),
+                                arguments->grace_s * 1s);
+      },
+      "Copy the files to the nodes' hosts, then on all of them: systemctl reload 'bifrost-*'\n"
+      "The previous keys are revoked --grace-s after the first manager's reload.");
+  rotate.add_option("--grace-s", arguments->grace_s, "How long the previous keys stay valid")
+      ->check(CLI::Range(2, 86'400))
+      ->capture_default_str();
+  add_lifetime_option(rotate, *arguments);
   add_file_command(
       group, "rotate-keys", "Create a new CA and signing key beside the current ones",
       [arguments] { return rotate_keys(arguments->directory); }, kPublishHint);
@@ -230,11 +264,7 @@ void add_certificate_commands(CLI::App& app, const ArgumentsPointer& arguments) 
       group, "renew", "Give every node a new key and certificate",
       [arguments] { return renew_certificates(arguments->directory, arguments->get_lifetime()); },
       kReloadHint);
-  for (CLI::App* command : {&issue, &revoke, &renew}) {
-    command->add_option("--lifetime-days", arguments->lifetime_days, "Validity period")
-        ->check(CLI::Range(1, 3650))
-        ->capture_default_str();
-  }
+  for (CLI::App* command : {&issue, &revoke, &renew}) add_lifetime_option(*command, *arguments);
   set_command_action(*group.add_subcommand("list", "Show when each certificate expires"),
                      [arguments] { return print_certificates(arguments->directory); });
   for (CLI::App* command : group.get_subcommands({})) add_directory_option(*command, *arguments);
@@ -264,21 +294,76 @@ void add_alliance_commands(CLI::App& app, const ArgumentsPointer& arguments) {
       ->default_str(kTrustFile);
 }
 
-Result<> print_roster(const path& roster_file) {
-  BIFROST_ASSIGN(const SignedRoster file, read_roster_file(roster_file));
-  Section table{.properties = {{"Version", std::to_string(file.roster.get_version())},
-                               {"Content hash", encode_base64(hash_roster(file.roster))}},
-                .column_names = {"ASN", "NAME", "CONTACT", "NEIGHBORS", "PREFIXES"}};
-  for (const Member& member : file.roster.get_members()) {
-    table.rows.push_back({to_string(member.asn), member.name, member.contact,
-                          std::to_string(member.neighbors.size()),
-                          fmt::format("{}", fmt::join(member.prefixes, " "))});
-  }
+void print_roster_summary(const Roster& roster, Section table) {
+  table.properties.insert(table.properties.begin(),
+                          {{"Version", std::to_string(roster.get_version())},
+                           {"Content hash", encode_base64(hash_roster(roster))}});
   fmt::print("{}", render_text({table}));
-  for (const std::string& warning : list_roster_warnings(file.roster)) {
+  for (const std::string& warning : list_roster_warnings(roster)) {
     fmt::print("warning: {}\n", warning);
   }
+}
+
+Result<> print_roster(const path& roster_file) {
+  BIFROST_ASSIGN(const SignedRoster file, read_roster_file(roster_file));
+  Section table{.column_names = {"ASN", "NAME", "CONTACT", "NEIGHBORS", "PREFIXES"}};
+  for (const Member& member : file.roster.get_members()) {
+    std::string prefixes = fmt::format("{}", fmt::join(member.prefixes, " "));
+    if (!member.grants.empty())
+      prefixes += fmt::format(" (grants: {})", fmt::join(member.grants, " "));
+    if (!member.customer_asns.empty())
+      prefixes += fmt::format(" (customers: {})", fmt::join(member.customer_asns, " "));
+    table.rows.push_back({to_string(member.asn), member.name, member.contact,
+                          std::to_string(member.neighbors.size()), prefixes});
+  }
+  print_roster_summary(file.roster, std::move(table));
   return {};
+}
+
+// Without `old_file`, compares with the last signed text, or else with the installed roster.
+Result<> print_roster_diff(std::optional<path> old_file, const path& new_file,
+                           const path& directory) {
+  BIFROST_ASSIGN(const SignedRoster new_roster, read_roster_file(new_file));
+  if (const path previous_file = get_previous_roster_file(new_file);
+      !old_file && !require_absent(previous_file)) {
+    old_file = previous_file;
+  }
+  if (!old_file && require_absent(directory / kRosterFile)) {
+    return make_input_error("neither {} nor {} exists; name the old roster before the new one",
+                            get_previous_roster_file(new_file).native(),
+                            (directory / kRosterFile).native());
+  }
+  BIFROST_ASSIGN(const SignedRoster old_roster,
+                 old_file ? read_roster_file(*old_file) : read_installed_roster(directory));
+  Section table{
+      .properties = {{"Compared with", fmt::format("version {} in {}, content hash {}",
+                                                   old_roster.roster.get_version(),
+                                                   old_file.value_or(directory).native(),
+                                                   encode_base64(hash_roster(old_roster.roster)))}},
+      .column_names = {"ASN", "CHANGE", "FIELD", "VALUE"}};
+  for (const auto& [asn, field, old_value, new_value] :
+       list_roster_changes(old_roster.roster, new_roster.roster)) {
+    if (!old_value.empty()) table.rows.push_back({to_string(asn), "removed", field, old_value});
+    if (!new_value.empty()) table.rows.push_back({to_string(asn), "added", field, new_value});
+  }
+  if (table.rows.empty()) table.paragraph = "No member has changed.";
+  print_roster_summary(new_roster.roster, std::move(table));
+  return {};
+}
+
+void add_roster_diff_command(CLI::App& group, const ArgumentsPointer& arguments) {
+  CLI::App& command =
+      *group.add_subcommand("diff", "Show what a roster changes, without verifying");
+  add_parsed_option(command, "files", "[[OLD] NEW]", arguments->input_files, parse_path,
+                    "Default: roster.toml, against its last signed text or the installed roster")
+      ->expected(1, 2);
+  add_directory_option(command, *arguments);
+  set_command_action(command, [arguments]() -> Result<> {
+    const std::vector<path>& files = arguments->input_files;
+    if (files.size() > 2) return make_input_error("expected at most 2 files, not {}", files.size());
+    return print_roster_diff(files.size() == 2 ? std::optional(files.front()) : std::nullopt,
+                             files.empty() ? kRosterFile : files.back(), arguments->directory);
+  });
 }
 
 Result<> verify_roster_file(const Arguments& arguments) {
@@ -313,9 +398,10 @@ void add_roster_editing_commands(CLI::App& group, const ArgumentsPointer& argume
   add_parsed_option(remove, "asn", "ASN", arguments->node.asn, parse_asn, "The member")->required();
 
   CLI::App& sign = add_file_command(group, "sign", "Add one signer's signature", [arguments] {
-    return print_roster(arguments->roster_file).and_then([&] {
-      return sign_roster_file(arguments->roster_file, arguments->key_file);
-    });
+    const path& file = arguments->roster_file;
+    return (require_absent(get_previous_roster_file(file)) ? print_roster(file)
+                                                           : print_roster_diff({}, file, {}))
+        .and_then([&] { return sign_roster_file(file, arguments->key_file); });
   });
   add_parsed_option(sign, "--key", "FILE", arguments->key_file, parse_path,
                     "The signer's private key")
@@ -347,6 +433,8 @@ void add_roster_commands(CLI::App& app, const ArgumentsPointer& arguments) {
                       arguments->roster_file, parse_path, "The roster")
         ->default_str(kRosterFile);
   }
+  add_roster_diff_command(group, arguments);
+  add_roster_status_command(group);
 }
 
 }  // namespace
@@ -357,6 +445,7 @@ void add_onboarding_commands(CLI::App& app) {
   add_certificate_commands(app, arguments);
   add_alliance_commands(app, arguments);
   add_roster_commands(app, arguments);
+  add_prefix_commands(app);
 }
 
 }  // namespace bifrost

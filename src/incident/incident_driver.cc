@@ -13,6 +13,7 @@
 #include "incident/sampling/profile_merge.h"
 #include "incident/scheduling/counted_filters.h"
 #include "incident/scheduling/settings_change.h"
+#include "roster/prefix_lists.h"
 
 namespace bifrost {
 namespace {
@@ -275,7 +276,14 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
   // Each step of the history is judged alone.
   if (&stream == &streams_.history) stream = {stream.source, stream.schedule};
   if (const Member* member = environment_.roster.get()->find_member(environment_.local_asn)) {
-    profile_.normal.internal_prefixes = member->prefixes;
+    std::vector<Prefix>& prefixes = profile_.normal.internal_prefixes = member->prefixes;
+    // Of the published prefixes, which may be millions, only the samples' sources matter.
+    for (size_t index = 0; member->published && index < samples.samples.size(); ++index) {
+      const IpAddress source = samples.samples[index].input.get_source();
+      if (const Prefix* prefix = member->find_protected_prefix({source, source.get_bit_count()}))
+        prefixes.push_back(*prefix);
+    }
+    sort_and_deduplicate(prefixes);
   }
   if (&stream != &streams_.history) reflections_.record_samples(samples, profile_.normal);
   const EarlierFlood earlier_flood =

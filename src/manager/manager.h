@@ -22,6 +22,8 @@
 
 namespace bifrost {
 
+class PublicationService;
+
 // Each of these outlives the Manager, which lives as long as `loop` runs.
 struct ManagerEnvironment {
   EventLoop& loop;
@@ -58,6 +60,13 @@ class Manager {
     return {get_loop(), environment_.roster, requester_, probes_,
             get_transport().get_local_node().asn};
   }
+  Requester& get_requester() { return requester_; }
+  // Only the daemon sets them, because they do their own I/O.
+  void set_publications(PublicationService& publications) { publications_ = &publications; }
+  Result<PublicationService*> get_publications() const {
+    if (publications_ != nullptr) return publications_;
+    return make_error(ErrorCode::kNotFound, "this manager has no publications");
+  }
 
  private:
   void handle_query(const IncomingRequest& request, ReplyFunction reply);
@@ -86,6 +95,7 @@ class Manager {
   CaptureClock capture_clock_;
   TraceService traces_;
   IncidentService incidents_;
+  PublicationService* publications_ = nullptr;
 };
 
 }  // namespace bifrost

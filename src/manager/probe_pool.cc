@@ -61,7 +61,11 @@ ProbePool::ProbePool(EventLoop& loop, Transport& transport, RosterHolder& roster
                      std::vector<Link> links)
     : loop_(loop), transport_(transport), roster_(roster), connections_(loop, transport) {
   set_links(std::move(links));
-  roster.subscribe([this] { update_links(); });
+  roster.subscribe_to_members([this] { update_links(); });
+  roster.subscribe([this] {
+    if (wire::ProbeSetup setup = build_setup(); setup.protected_space_id() != protected_space_id_)
+      send_setup(std::move(setup));
+  });
 }
 
 void ProbePool::set_links(std::vector<Link> links) {
@@ -87,7 +91,7 @@ void ProbePool::set_links(std::vector<Link> links) {
 
 void ProbePool::update_links() {
   update_link_kinds();
-  send_setup();
+  send_setup(build_setup());
   for (const auto& handler : link_handlers_) handler();
 }
 
@@ -339,23 +343,24 @@ void ProbePool::update_link_kinds() {
   }
 }
 
-void ProbePool::send_setup() {
-  Envelope message;
-  wire::ProbeSetup& setup = *message.mutable_probe_setup();
-  const Asn local_asn = transport_.get_local_node().asn;
-  const auto roster = roster_.get();
-  for (const Member& member : roster->get_members()) {
-    for (const Prefix& prefix : member.prefixes) {
-      *setup.add_protected_prefixes() = to_wire(prefix);
-      if (member.asn == local_asn) *setup.add_own_prefixes() = to_wire(prefix);
-    }
-  }
+wire::ProbeSetup ProbePool::build_setup() const {
+  wire::ProbeSetup setup;
+  const auto [own, alliance] =
+      roster_.get()->list_monitored_prefixes(transport_.get_local_node().asn);
+  for (const Prefix& prefix : own) *setup.add_own_prefixes() = to_wire(prefix);
+  for (const Prefix& prefix : alliance) *setup.add_protected_prefixes() = to_wire(prefix);
   const std::string bytes = setup.SerializeAsString();
-  protected_space_id_ = XXH3_64bits(bytes.data(), bytes.size()) | 1;
-  setup.set_protected_space_id(protected_space_id_);
+  setup.set_protected_space_id(XXH3_64bits(bytes.data(), bytes.size()) | 1);
   for (const Link& link : links_) {
     if (link.kind == wire::LINK_KIND_IXP) setup.add_ixp_links(link.id.value);
   }
+  return setup;
+}
+
+void ProbePool::send_setup(wire::ProbeSetup setup) {
+  protected_space_id_ = setup.protected_space_id();
+  Envelope message;
+  *message.mutable_probe_setup() = std::move(setup);
   connections_.set_setup(std::move(message));
 }
 

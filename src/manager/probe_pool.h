@@ -93,7 +93,8 @@ class ProbePool final : public ProbeClient {
   bool admit_lookup(const LinkId& link, const wire::LookupRequest& request, size_t byte_count);
   void update_links();
   void update_link_kinds();
-  void send_setup();
+  wire::ProbeSetup build_setup() const;
+  void send_setup(wire::ProbeSetup setup);
   ProbeView build_view(const Link& link) const;
 
   EventLoop& loop_;

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "common/files.h"
+#include "common/text.h"
 #include "common/toml_reader.h"
 
 namespace bifrost {
@@ -25,6 +26,20 @@ Result<> copy_ownership(const FileChange& change, const StagedFile& file) {
   return make_system_error("keep the group of", change.path.native());
 }
 
+Result<FileChange> replace_content(const std::filesystem::path& path, std::string text) {
+  struct stat status = {};
+  if (stat(path.c_str(), &status) != 0) return make_system_error("stat", path.native());
+  return FileChange{path, std::move(text), FileMode{status.st_mode & ACCESSPERMS}};
+}
+
+// Returns `line` in lower case, without its comment, spaces and quotes.
+std::string normalize_toml_line(std::string_view line) {
+  std::string text = normalize_text(trim_file_text(line.substr(0, line.find('#'))));
+  std::erase_if(
+      text, [](char each) { return std::string_view(" \t\"'").find(each) != std::string::npos; });
+  return text;
+}
+
 }  // namespace
 
 Result<> require_absent(const std::filesystem::path& path) {
@@ -39,14 +54,37 @@ Result<FileChange> append_toml(const std::filesystem::path& path, std::string_vi
     return make_input_error("cannot append to {}; add the following by hand:\n{}",
                             parsed.error().message, tables);
   }
-  struct stat status = {};
-  if (stat(path.c_str(), &status) != 0) return make_system_error("stat", path.native());
-  return FileChange{path, std::move(text), FileMode{status.st_mode & ACCESSPERMS}};
+  return replace_content(path, std::move(text));
+}
+
+Result<FileChange> remove_toml_table(const std::filesystem::path& path, std::string_view name,
+                                     size_t index) {
+  BIFROST_ASSIGN(std::string text, read_file(path));
+  size_t table_count = 0;
+  std::optional<size_t> start;
+  size_t end = 0;  // Of the latest line that is not blank. A comment belongs to the next table.
+  for (size_t offset = 0, next = 0; offset < text.size(); offset = next) {
+    next = std::min(text.find('\n', offset), text.size() - 1) + 1;
+    const std::string_view raw_line = std::string_view(text).substr(offset, next - offset);
+    const std::string line = normalize_toml_line(raw_line);
+    if (start && line.starts_with('[') && !line.starts_with(fmt::format("[{}.", name)) &&
+        !line.starts_with(fmt::format("[[{}.", name))) {
+      break;
+    }
+    if (line == fmt::format("[[{}]]", name) && table_count++ == index) start = end;
+    if (!(start ? line : normalize_text(raw_line)).empty()) end = next;
+  }
+  if (!start || !parse_toml(text.erase(*start, end - *start), path)) {
+    return make_input_error("{}: cannot remove entry {} of {}; remove it by hand", path.native(),
+                            index + 1, name);
+  }
+  return replace_content(path, std::move(text));
 }
 
 Result<> write_changes(const FileChanges& changes) {
   std::deque<StagedFile> files;
   for (const FileChange& change : changes) {
+    if (change.is_removal) continue;
     const auto mode = static_cast<mode_t>(change.mode);
     BIFROST_TRY(create_private_directories(change.path.parent_path()));
     const StagedFile& file = files.emplace_back(change.path);
@@ -57,7 +95,13 @@ Result<> write_changes(const FileChanges& changes) {
       return make_system_error("chmod", file.get_path());
     }
   }
-  for (StagedFile& file : files) BIFROST_TRY(file.replace_target());
+  for (auto file = files.begin(); const FileChange& change : changes) {
+    if (!change.is_removal) {
+      BIFROST_TRY((file++)->replace_target());
+    } else if (unlink(change.path.c_str()) != 0) {
+      return make_system_error("remove", change.path.native());
+    }
+  }
   return {};
 }
 

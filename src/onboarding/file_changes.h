@@ -20,6 +20,7 @@ struct FileChange {
   std::filesystem::path path;
   std::string content;
   FileMode mode = FileMode::kPublic;
+  bool is_removal = false;
 };
 
 using FileChanges = std::vector<FileChange>;
@@ -28,6 +29,11 @@ Result<> require_absent(const std::filesystem::path& path);
 
 // Appends `tables` to a TOML file and keeps its text, comments included.
 Result<FileChange> append_toml(const std::filesystem::path& path, std::string_view tables);
+
+// Removes the table with `index` from the array `[[name]]` of a TOML file, with its subtables, and
+// keeps the other text.
+Result<FileChange> remove_toml_table(const std::filesystem::path& path, std::string_view name,
+                                     size_t index);
 
 // Stages every file before it replaces any, so that a full disk changes none. The paths must be
 // distinct. A missing directory is created for its owner only. A replaced file keeps its group,

@@ -3,7 +3,8 @@
 #include <algorithm>
 
 #include "onboarding/member_layout.h"
-#include "roster/roster_file.h"
+#include "onboarding/roster_editing.h"
+#include "roster/prefix_lists.h"
 
 namespace bifrost {
 namespace {
@@ -32,6 +33,7 @@ Result<MemberKeys> read_member_keys(const path& directory) {
   BIFROST_ASSIGN(keys.cas, read_cas(directory));
   BIFROST_ASSIGN(keys.signing_keys, read_private_keys(directory / kSigningKeyFile));
   BIFROST_ASSIGN(keys.revocation_lists, read_revocation_lists(directory / kCaCertificateFile));
+  BIFROST_ASSIGN(keys.rotation, read_key_rotation(directory / kSigningKeyFile));
   return keys;
 }
 
@@ -48,7 +50,7 @@ FileChange format_ca_file(const path& directory, const MemberKeys& keys) {
 
 // Returns an empty Member when no roster is installed or it does not list `asn`.
 Result<Member> read_published_member(const path& directory, Asn asn) {
-  const Result<SignedRoster> installed = read_roster_file(directory / kRosterFile);
+  const Result<SignedRoster> installed = read_installed_roster(directory);
   if (!installed && installed.error().code == ErrorCode::kNotFound) return Member();
   BIFROST_TRY(installed);
   const Member* member = installed->roster.find_member(asn);
@@ -68,6 +70,28 @@ Result<> check_all_issued_by(const path& directory, const CertifiedKey& ca) {
   return {};
 }
 
+FileChange format_signing_key_file(const path& directory, const MemberKeys& keys) {
+  FileChange change{directory / kSigningKeyFile, "", FileMode::kDaemonSecret};
+  for (const PrivateKey& key : keys.signing_keys) change.content += to_pem(key);
+  if (keys.rotation) change.content += to_pem(*keys.rotation);
+  return change;
+}
+
+// Returns the serial numbers of the nodes' current certificates, and all that are revoked.
+Result<std::set<SerialNumber>> list_replaced_serial_numbers(const path& directory,
+                                                            const MemberKeys& keys) {
+  std::set<SerialNumber> numbers;
+  if (keys.rotation) numbers = keys.rotation->revocation_list.serial_numbers;
+  for (const RevocationList& list : keys.revocation_lists)
+    numbers.insert(list.serial_numbers.begin(), list.serial_numbers.end());
+  BIFROST_ASSIGN(const auto certificates, list_certificates(directory));
+  for (const NodeCertificate& entry : certificates) {
+    BIFROST_ASSIGN(const SerialNumber number, get_serial_number(entry.certificate));
+    numbers.insert(number);
+  }
+  return numbers;
+}
+
 }  // namespace
 
 FileChange format_member_file(const path& directory, const Member& member) {
@@ -78,18 +102,14 @@ FileChange format_member_file(const path& directory, const Member& member) {
 
 FileChanges format_member_keys(const path& directory, Member member, const MemberKeys& keys) {
   FileChange ca_keys{directory / kCaKeyFile, "", FileMode::kOwnerSecret};
-  FileChange signing_keys{directory / kSigningKeyFile, "", FileMode::kDaemonSecret};
   member.ca_certificates.clear();
   member.signing_keys.clear();
   for (const CertifiedKey& ca : keys.cas) {
     ca_keys.content += to_pem(ca.key);
     member.ca_certificates.push_back(ca.certificate);
   }
-  for (const PrivateKey& key : keys.signing_keys) {
-    signing_keys.content += to_pem(key);
-    member.signing_keys.push_back(key.public_key);
-  }
-  return {ca_keys, format_ca_file(directory, keys), signing_keys,
+  for (const PrivateKey& key : keys.signing_keys) member.signing_keys.push_back(key.public_key);
+  return {ca_keys, format_ca_file(directory, keys), format_signing_key_file(directory, keys),
           format_member_file(directory, member)};
 }
 
@@ -158,6 +178,19 @@ Result<FileChanges> renew_certificates(const path& directory, Duration lifetime)
   return changes;
 }
 
+Result<FileChange> revoke_serial_numbers(const path& directory, std::set<SerialNumber> revoked) {
+  MemberKeys keys;
+  BIFROST_ASSIGN(keys.cas, read_cas(directory));
+  BIFROST_ASSIGN(auto previous_lists, read_revocation_lists(directory / kCaCertificateFile));
+  for (RevocationList& list : previous_lists) revoked.merge(list.serial_numbers);
+  // A serial number is random, and does not say which CA of a rotation has issued it.
+  for (const CertifiedKey& ca : keys.cas) {
+    BIFROST_ASSIGN(keys.revocation_lists.emplace_back(),
+                   sign_revocation_list(ca, revoked, SystemClock().wall_now()));
+  }
+  return format_ca_file(directory, keys);
+}
+
 Result<FileChanges> revoke_node_certificate(const path& directory, Role role,
                                             const std::string& name, Duration lifetime,
                                             const std::vector<SerialNumber>& serial_numbers) {
@@ -173,17 +206,47 @@ Result<FileChanges> revoke_node_certificate(const path& directory, Role role,
       BIFROST_ASSIGN(changes, issue_node_certificate(directory, role, name, lifetime));
     }
   }
-  MemberKeys keys;
-  BIFROST_ASSIGN(keys.cas, read_cas(directory));
-  BIFROST_ASSIGN(auto previous_lists, read_revocation_lists(directory / kCaCertificateFile));
-  for (RevocationList& list : previous_lists) revoked.merge(list.serial_numbers);
-  // A serial number is random, and does not say which CA of a rotation has issued it.
-  for (const CertifiedKey& ca : keys.cas) {
-    BIFROST_ASSIGN(keys.revocation_lists.emplace_back(),
-                   sign_revocation_list(ca, revoked, SystemClock().wall_now()));
-  }
+  BIFROST_ASSIGN(const FileChange ca_file, revoke_serial_numbers(directory, revoked));
   // The list comes first: after an interruption, the old serial number is then never lost.
-  changes.insert(changes.begin(), format_ca_file(directory, keys));
+  changes.insert(changes.begin(), ca_file);
+  return changes;
+}
+
+Result<FileChanges> rotate_node_keys(const path& directory, Duration lifetime,
+                                     Duration grace_period) {
+  BIFROST_ASSIGN(Member member, read_member_file(directory / kMemberFile));
+  BIFROST_ASSIGN(MemberKeys keys, read_member_keys(directory));
+  if (member.ca_certificates.size() > 1) {
+    return make_input_error("a rotation is in progress; end it with `bifrost member retire-keys`");
+  }
+  BIFROST_ASSIGN(const Member published, read_published_member(directory, member.asn));
+  BIFROST_ASSIGN(const CertifiedKey ca, read_issuing_ca(directory, member.asn));
+  const WallTime now = SystemClock().wall_now();
+  KeyRotation rotation = keys.rotation ? *keys.rotation : KeyRotation();
+  rotation.grace_period = grace_period;
+  rotation.time_us = std::max<uint64_t>(now.time_since_epoch() / 1us, rotation.time_us + 1);
+  BIFROST_ASSIGN(const auto serial_numbers, list_replaced_serial_numbers(directory, keys));
+  BIFROST_ASSIGN(rotation.revocation_list, sign_revocation_list(ca, serial_numbers, now));
+  std::ranges::copy(published.signing_keys, std::back_inserter(rotation.revoked_keys));
+  for (const PrivateKey& key : keys.signing_keys) rotation.revoked_keys.push_back(key.public_key);
+  sort_and_deduplicate(rotation.revoked_keys);
+
+  // The managers use either the previous key, or one that the roster lists.
+  const PublicKey previous_key = keys.signing_keys.back().public_key;
+  std::erase_if(keys.signing_keys, [&](const PrivateKey& key) {
+    return key.public_key != previous_key &&
+           std::ranges::count(published.signing_keys, key.public_key) == 0;
+  });
+  rotation.new_key = keys.signing_keys.emplace_back(generate_private_key()).public_key;
+  rotation.added_keys = {previous_key, rotation.new_key};
+  sign_key_rotation(member.asn, ca.key, rotation);
+  member.signing_keys = {rotation.new_key};
+  keys.rotation = std::make_shared<const KeyRotation>(std::move(rotation));
+
+  BIFROST_ASSIGN(FileChanges changes, renew_certificates(directory, lifetime));
+  // It comes first: after an interruption, the old serial numbers are then never lost.
+  changes.insert(changes.begin(), format_signing_key_file(directory, keys));
+  changes.push_back(format_member_file(directory, member));
   return changes;
 }
 
@@ -211,8 +274,14 @@ Result<FileChanges> retire_keys(const path& directory) {
                             (directory / kRosterFile).native());
   }
   BIFROST_TRY(check_all_issued_by(directory, keys.cas.back()));
-  return format_member_keys(directory, member,
-                            {{keys.cas.back()}, {keys.signing_keys.back()}, keys.revocation_lists});
+  FileChanges changes = format_member_keys(
+      directory, member, {{keys.cas.back()}, {keys.signing_keys.back()}, keys.revocation_lists});
+  // A manager with an empty disk could not start from a roster file without the new keys.
+  BIFROST_ASSIGN(const SignedRoster installed, read_installed_roster(directory));
+  BIFROST_ASSIGN(const SignedRoster file, read_roster_file(directory / kRosterFile));
+  if (installed.roster != file.roster)
+    changes.insert(changes.begin(), {directory / kRosterFile, format_roster(installed)});
+  return changes;
 }
 
 }  // namespace bifrost

@@ -31,8 +31,8 @@ struct LinkSetup {
 Result<FileChanges> initialize_member(const std::filesystem::path& directory,
                                       const MemberSetup& setup);
 
-// Adds the link to the managers' and the enforcer's configuration and its peers to the member
-// file, and creates its probe's configuration and certificate.
-Result<FileChanges> add_link(const std::filesystem::path& directory, LinkSetup setup);
+// Returns `address`, or else `default_port` on the host of the member's only manager.
+Result<Endpoint> choose_address(const Member& member, const std::optional<Endpoint>& address,
+                                Role role, uint16_t default_port);
 
 }  // namespace bifrost

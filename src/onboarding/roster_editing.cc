@@ -32,15 +32,17 @@ Result<std::vector<Member>> read_declared_members(const path& roster_file, const
   return members;
 }
 
-Result<FileChanges> format_next_version(const path& roster_file, const Roster& current,
+Result<FileChanges> format_next_version(const path& roster_file, const SignedRoster& current,
                                         std::vector<Member> members) {
   FileChanges changes;
-  if (current.get_version() > 0) {
+  const uint64_t version = current.roster.get_version();
+  // A signer must see all changes since the last signed version.
+  if (!current.signatures.empty()) {
     BIFROST_ASSIGN(changes.emplace_back(),
-                   copy_content(roster_file, roster_file.native() + ".previous"));
+                   copy_content(roster_file, get_previous_roster_file(roster_file)));
   }
   std::ranges::sort(members, {}, &Member::asn);
-  changes.push_back({roster_file, format_unsigned_roster(current.get_version() + 1, members)});
+  changes.push_back({roster_file, format_unsigned_roster(version + 1, members)});
   return changes;
 }
 
@@ -59,6 +61,7 @@ void add_overlap_warnings(const Roster& roster, std::vector<std::string>& warnin
   std::set<std::pair<Prefix, Asn>> claims;
   for (const Member& member : roster.get_members()) {
     for (const Prefix& prefix : member.prefixes) claims.emplace(prefix, member.asn);
+    for (const Prefix& prefix : member.grants) claims.emplace(prefix, member.asn);
   }
   std::vector<std::pair<Prefix, Asn>> enclosing;
   for (const auto& [prefix, asn] : claims) {
@@ -136,7 +139,7 @@ Result<FileChanges> merge_members(const path& roster_file, const std::vector<pat
     }
     members.push_back(std::move(member));
   }
-  return format_next_version(roster_file, current->roster, std::move(members));
+  return format_next_version(roster_file, *current, std::move(members));
 }
 
 Result<FileChanges> remove_member(const path& roster_file, Asn asn) {
@@ -145,7 +148,7 @@ Result<FileChanges> remove_member(const path& roster_file, Asn asn) {
   if (std::erase_if(members, [&](const Member& member) { return member.asn == asn; }) == 0) {
     return make_error(ErrorCode::kNotFound, "{} is not in {}", asn, roster_file.native());
   }
-  return format_next_version(roster_file, current.roster, std::move(members));
+  return format_next_version(roster_file, current, std::move(members));
 }
 
 Result<FileChanges> sign_roster_file(const path& roster_file, const path& key_file) {
@@ -194,10 +197,29 @@ Result<FileChanges> install_roster(const path& directory, const path& roster_fil
   return changes;
 }
 
+Result<SignedRoster> read_installed_roster(const path& directory) {
+  BIFROST_ASSIGN(SignedRoster installed, read_roster_file(directory / kRosterFile));
+  BIFROST_ASSIGN(const Member member, read_member_file(directory / kMemberFile));
+  for (const ManagerAddress& manager : member.managers) {
+    const auto root = read_toml_file(directory / get_manager_config_file(manager.name));
+    if (!root) continue;
+    auto newer = read_auto_installed_roster(read_roster_config(*root), member.asn,
+                                            root->get_path("data_directory"));
+    if (newer && newer->roster.get_version() > installed.roster.get_version())
+      installed = std::move(*newer);
+  }
+  return installed;
+}
+
 std::vector<std::string> list_roster_warnings(const Roster& roster) {
   std::vector<std::string> warnings;
   add_overlap_warnings(roster, warnings);
   add_connectivity_warnings(roster, warnings);
+  if (std::ranges::any_of(roster.get_members(), &Member::has_publication_rights)) {
+    warnings.emplace_back(
+        "managers of commit 3ceab89 refuse a roster with grants or customer_asns, and so miss its "
+        "removals too; `bifrost roster status` lists the members' releases");
+  }
   return warnings;
 }
 

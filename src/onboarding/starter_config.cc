@@ -25,6 +25,7 @@ constexpr std::string_view kManagerTemplate = R"(
 file = "{}"
 trust_file = "{}"
 signing_key_file = "{}"
+auto_install = true  # Install a newer roster from a peer if the quorum has signed it.
 
 [api]
 listen = "{}"

@@ -16,6 +16,9 @@ namespace bifrost {
 struct PublishedPrefixes {
   std::vector<Prefix> own;        // A ROA names the member itself.
   std::vector<Prefix> delegated;  // By a customer's ROA, or by the roster's `grants`.
+  // The member has also published prefixes that are not valid here. They may be valid elsewhere.
+  bool has_invalid_prefixes = false;
+  bool operator==(const PublishedPrefixes&) const = default;
 };
 
 // Applies while the roster lists `ca_certificate` for the member.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "roster/prefix_lists.h"
+
 namespace bifrost {
 namespace {
 
@@ -15,18 +17,21 @@ std::vector<T> intersect_lists(std::vector<T> installed, const std::vector<T>& n
 }
 
 // Two prefixes are nested or disjoint, so the intersection consists of the nested ones.
-std::vector<Prefix> intersect_prefixes(const Member& installed, const Member& newer) {
-  if (installed.prefixes == newer.prefixes) return installed.prefixes;
+std::vector<Prefix> intersect_prefixes(const std::vector<Prefix>& installed,
+                                       const std::vector<Prefix>& newer) {
+  if (installed == newer) return installed;
   std::vector<Prefix> prefixes;
-  std::ranges::copy_if(installed.prefixes, std::back_inserter(prefixes),
-                       [&](const Prefix& prefix) { return newer.may_protect(prefix); });
-  std::ranges::copy_if(newer.prefixes, std::back_inserter(prefixes),
-                       [&](const Prefix& prefix) { return installed.may_protect(prefix); });
+  std::ranges::copy_if(installed, std::back_inserter(prefixes),
+                       [&](const Prefix& prefix) { return find_longest_match(newer, prefix); });
+  std::ranges::copy_if(newer, std::back_inserter(prefixes),
+                       [&](const Prefix& prefix) { return find_longest_match(installed, prefix); });
   return prefixes;
 }
 
 Member intersect_members(Member member, const Member& newer, bool is_local) {
-  member.prefixes = intersect_prefixes(member, newer);
+  member.prefixes = intersect_prefixes(member.prefixes, newer.prefixes);
+  member.grants = intersect_prefixes(member.grants, newer.grants);
+  member.customer_asns = intersect_lists(member.customer_asns, newer.customer_asns);
   member.signing_keys = intersect_lists(member.signing_keys, newer.signing_keys);
   member.ca_certificates = intersect_lists(member.ca_certificates, newer.ca_certificates);
   auto managers = intersect_lists(member.managers, newer.managers, &ManagerAddress::name);

@@ -23,6 +23,7 @@ void apply_key_update(const KeyUpdate& update, Member& member) {
     std::erase(member.signing_keys, key);
     if (!update.is_revocation) member.signing_keys.push_back(key);
   }
+  sort_and_deduplicate(member.signing_keys);
 }
 
 }  // namespace

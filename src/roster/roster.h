@@ -36,9 +36,10 @@ struct Member {
   // These let the member publish further prefixes, and give no authority until it does.
   std::vector<Prefix> grants;
   std::vector<Asn> customer_asns;  // Their ROAs count like the member's own.
-  // Not part of the roster file. Null without a valid publication.
+  // Not part of the roster file. Null if the member has published nothing beyond `prefixes`.
   std::shared_ptr<const PublishedPrefixes> published;
 
+  bool has_publication_rights() const { return !grants.empty() || !customer_asns.empty(); }
   // Returns the longest prefix that contains `destination`, among `prefixes` and `published`, or
   // null. Requires sorted lists, as in a Roster.
   const Prefix* find_protected_prefix(const Prefix& destination) const;

@@ -1,5 +1,7 @@
 #include "roster/roster_exchange.h"
 
+#include "roster/release.h"
+
 namespace bifrost {
 namespace {
 
@@ -18,10 +20,16 @@ RosterExchange::RosterExchange(EventLoop& loop, Transport& transport, RosterLoad
                         [this](const NodeId& sender, wire::Envelope& message) {
                           handle_message(sender, *message.mutable_roster_sync());
                         });
-  loader.get_holder().subscribe([this] {
+  loader.get_holder().subscribe_to_members([this] {
     for (auto& [node, peer] : peers_) announce_version(node, peer);
     request_newer_roster();  // A new trust file may have lowered the newest version.
   });
+}
+
+std::optional<RosterExchange::PeerVersions> RosterExchange::find_peer_versions(
+    const NodeId& node) const {
+  const auto peer = peers_.find(node);
+  return peer != peers_.end() ? peer->second.versions : std::nullopt;
 }
 
 void RosterExchange::handle_connection_change(const NodeId& node, bool is_connected) {
@@ -35,6 +43,9 @@ void RosterExchange::handle_message(const NodeId& sender, wire::RosterSync& mess
   Peer& peer = peers_[sender];
   if (message.has_newest_version()) {
     peer.announced_version = message.newest_version();
+    peer.versions = validate_name(message.release())
+                        ? PeerVersions{message.installed_version(), message.release()}
+                        : PeerVersions{message.newest_version()};
     request_newer_roster();
   } else if (message.has_request() && loop_.now() >= peer.next_response_time) {
     peer.next_response_time = loop_.now() + kRosterResponseInterval;
@@ -54,7 +65,10 @@ void RosterExchange::handle_message(const NodeId& sender, wire::RosterSync& mess
 void RosterExchange::announce_version(const NodeId& node, Peer& peer) {
   peer.next_response_time = loop_.now();
   wire::Envelope message;
-  message.mutable_roster_sync()->set_newest_version(loader_.get_newest_version());
+  wire::RosterSync& sync = *message.mutable_roster_sync();
+  sync.set_newest_version(loader_.get_newest_version());
+  sync.set_installed_version(loader_.get_holder().get()->get_version());
+  sync.set_release(get_release());
   transport_.send(node, message);
 }
 

@@ -16,8 +16,16 @@ class RosterExchange {
   // Construct before the loop runs. The exchange must live as long as `loop` runs.
   RosterExchange(EventLoop& loop, Transport& transport, RosterLoader& loader);
 
+  struct PeerVersions {
+    uint64_t roster_version = 0;
+    std::string release;  // Empty for protocol revision 1, whose roster may be only received.
+  };
+  // Returns nullopt unless `node` is connected and has announced them.
+  std::optional<PeerVersions> find_peer_versions(const NodeId& node) const;
+
  private:
   struct Peer {
+    std::optional<PeerVersions> versions;
     uint64_t announced_version = 0;
     bool has_pending_request = false;  // From this manager.
     TimePoint next_response_time;

@@ -88,6 +88,11 @@ std::string format_list(std::string_view key, const std::vector<T>& values) {
   return fmt::format("{} = [\n  {},\n]\n", key, fmt::join(texts, ",\n  "));
 }
 
+template <typename T>
+std::string format_optional_list(std::string_view key, const std::vector<T>& values) {
+  return values.empty() ? "" : format_list(key, values);
+}
+
 Result<Certificate> parse_certificate(std::string_view text) {
   BIFROST_ASSIGN(std::string der, decode_base64(text));
   return Certificate{std::move(der)};
@@ -113,7 +118,9 @@ Member read_member(const TomlTable& table) {
                 .ca_certificates = table.get_list("ca_certificates", parse_certificate),
                 .signing_keys = table.get_list("signing_keys", parse_public_key),
                 .managers = read_managers(table),
-                .neighbors = table.get_list("neighbors", parse_asn)};
+                .neighbors = table.get_list("neighbors", parse_asn),
+                .grants = table.get_list("grants", parse_prefix),
+                .customer_asns = table.get_list("customer_asns", parse_asn)};
   const auto require_entry = [&](std::string_view key, const auto& values) {
     table.require_key(key);
     if (values.empty()) table.reject_value(key, "expected at least one entry");
@@ -139,6 +146,13 @@ std::string hash_roster(const Roster& roster) {
   CanonicalWriter writer;
   writer.write(roster.get_version());
   writer.write(roster.get_members());
+  // Appended, so that a roster without these fields has the hash that earlier releases compute.
+  for (const Member& member : roster.get_members()) {
+    if (!member.has_publication_rights()) continue;
+    writer.write(member.asn);
+    writer.write(member.grants);
+    writer.write(member.customer_asns);
+  }
   return hash_payload(SignatureDomain::kRoster, Asn{}, writer.get_text());
 }
 
@@ -175,8 +189,9 @@ Result<> check_succession(const Roster& roster, const std::filesystem::path& ros
 std::string format_member(const Member& member) {
   return fmt::format("[[members]]\nasn = {}\nname = {}\ncontact = {}\n", member.asn.value,
                      quote_toml(member.name), quote_toml(member.contact)) +
-         format_list("prefixes", member.prefixes) + format_list("neighbors", member.neighbors) +
-         format_list("managers", member.managers) +
+         format_list("prefixes", member.prefixes) + format_optional_list("grants", member.grants) +
+         format_optional_list("customer_asns", member.customer_asns) +
+         format_list("neighbors", member.neighbors) + format_list("managers", member.managers) +
          format_list("signing_keys", member.signing_keys) +
          format_list("ca_certificates", member.ca_certificates);
 }

@@ -48,7 +48,7 @@ Result<> check_version_conflict(const Roster& roster, const std::filesystem::pat
 Result<Membership> accept_membership(const RosterConfig& config, Asn local_asn,
                                      const std::filesystem::path& data_directory,
                                      const SignedRoster* newest) {
-  BIFROST_ASSIGN(Membership membership, read_membership(config, local_asn));
+  BIFROST_ASSIGN(Membership membership, read_membership(config, local_asn, data_directory));
   const Roster& roster = *membership.roster;
   BIFROST_TRY(check_accepted_version(roster, config.file, data_directory));
   if (newest != nullptr && verify_roster(*newest, membership.trust)) {
@@ -67,10 +67,37 @@ Result<> store_accepted_version(const Roster& roster, const std::filesystem::pat
                                            encode_base64(hash_roster(roster))));
 }
 
-Result<> store_roster_history(const Roster& roster, const std::filesystem::path& data_directory,
-                              int64_t now_unix_ms) {
-  BIFROST_TRY(store_accepted_version(roster, data_directory));
-  return store_member_joins(roster, data_directory, now_unix_ms);
+Result<> store_roster_history(const Roster& file_roster, const Roster& installed_roster,
+                              const std::filesystem::path& data_directory, int64_t now_unix_ms) {
+  BIFROST_TRY(store_accepted_version(file_roster, data_directory));
+  return store_member_joins(installed_roster, data_directory, now_unix_ms);
+}
+
+// Returns the first key that `roster` lists, or else that a CA which it lists has added.
+const PrivateKey* find_signing_key(const Roster& roster, Asn local_asn,
+                                   const std::vector<PrivateKey>& keys,
+                                   const KeyRotation* rotation) {
+  const Member* member = roster.find_member(local_asn);
+  if (member == nullptr) return nullptr;
+  auto key = std::ranges::find_first_of(keys, member->signing_keys, {}, &PrivateKey::public_key);
+  if (key == keys.end() && rotation != nullptr &&
+      std::ranges::count(member->ca_certificates, rotation->revocation_list.ca_certificate) > 0) {
+    key = std::ranges::find_first_of(keys, rotation->added_keys, {}, &PrivateKey::public_key);
+  }
+  return key != keys.end() ? &*key : nullptr;
+}
+
+// Returns the roster of `membership`, or `newest` if that installs itself. `newest` may be null.
+std::shared_ptr<const Roster> select_installed_roster(
+    const RosterConfig& config, Asn local_asn, const Membership& membership,
+    const std::shared_ptr<const SignedRoster>& newest) {
+  if (!config.auto_install || !newest ||
+      newest->roster.get_version() <= membership.roster->get_version() ||
+      find_signing_key(newest->roster, local_asn, membership.signing_keys,
+                       membership.key_rotation.get()) == nullptr) {
+    return membership.roster;
+  }
+  return {newest, &newest->roster};
 }
 
 void report_loaded_roster(const Roster& roster) {
@@ -107,28 +134,44 @@ void store_received_roster(const std::filesystem::path& path, const SignedRoster
 
 RosterConfig read_roster_config(const TomlTable& root) {
   const TomlTable table = root.get_table("roster");
-  return {table.get_path("file"), table.get_path("trust_file"), table.get_path("signing_key_file")};
+  return {table.get_path("file"), table.get_path("trust_file"), table.get_path("signing_key_file"),
+          table.get_bool("auto_install", false)};
 }
 
-Result<Membership> read_membership(const RosterConfig& config, Asn local_asn) {
+Result<Membership> read_membership(const RosterConfig& config, Asn local_asn,
+                                   const std::filesystem::path& data_directory) {
   BIFROST_ASSIGN(const AllianceTrust trust, read_trust_file(config.trust_file));
   BIFROST_ASSIGN(SignedRoster file, read_verified_roster(config.file, trust));
   const auto signed_roster = std::make_shared<const SignedRoster>(std::move(file));
   const Roster& roster = signed_roster->roster;
-  const Member* member = roster.find_member(local_asn);
-  if (member == nullptr) {
+  if (roster.find_member(local_asn) == nullptr) {
     return make_error(ErrorCode::kForbidden, "{}: roster version {} does not list {}",
                       config.file.native(), roster.get_version(), local_asn);
   }
   BIFROST_ASSIGN(const auto keys, read_private_keys(config.signing_key_file));
-  for (const PrivateKey& key : keys) {
-    if (std::ranges::count(member->signing_keys, key.public_key) > 0) {
-      return Membership{{signed_roster, &roster}, key, signed_roster, trust};
-    }
+  BIFROST_ASSIGN(const auto rotation, read_key_rotation(config.signing_key_file));
+  const PrivateKey* key = find_signing_key(roster, local_asn, keys, rotation.get());
+  if (key == nullptr) {
+    if (const auto newer = read_auto_installed_roster(config, local_asn, data_directory))
+      key = find_signing_key(newer->roster, local_asn, keys, rotation.get());
   }
+  if (key != nullptr)
+    return Membership{{signed_roster, &roster}, *key, signed_roster, trust, keys, rotation};
   return make_error(ErrorCode::kForbidden,
                     "{} holds none of the signing_keys that roster version {} lists for {}",
                     config.signing_key_file.native(), roster.get_version(), local_asn);
+}
+
+std::optional<SignedRoster> read_auto_installed_roster(
+    const RosterConfig& config, Asn local_asn, const std::filesystem::path& data_directory) {
+  if (!config.auto_install) return std::nullopt;
+  Result<SignedRoster> received =
+      read_trust_file(config.trust_file)
+          .and_then(std::bind_front(read_verified_roster, data_directory / kReceivedRosterFile));
+  if (!received || received->roster.find_member(local_asn) == nullptr) return std::nullopt;
+  const Result<SignedRoster> file = read_roster_file(config.file);
+  if (!file || file->roster.get_version() >= received->roster.get_version()) return std::nullopt;
+  return std::move(*received);
 }
 
 Result<uint64_t> check_accepted_version(const Roster& roster,
@@ -163,17 +206,24 @@ Result<std::unique_ptr<RosterLoader>> RosterLoader::create(
   });
   BIFROST_ASSIGN(const Membership membership, accept_membership(config, local_asn, data_directory,
                                                                 received ? &*received : nullptr));
-  const Result<> write_result =
-      store_roster_history(*membership.roster, data_directory, to_unix_ms(loop.wall_now()));
+  const auto installed =
+      select_installed_roster(config, local_asn, membership,
+                              received ? std::make_shared<const SignedRoster>(*received) : nullptr);
+  const uint64_t previous_version =
+      check_accepted_version(*membership.roster, config.file, data_directory).value_or(0);
+  const Result<> write_result = store_roster_history(*membership.roster, *installed, data_directory,
+                                                     to_unix_ms(loop.wall_now()));
   std::unique_ptr<RosterLoader> loader(
       new RosterLoader(loop, config, local_asn, data_directory, membership));
+  if (installed == membership.roster && previous_version < installed->get_version())
+    loader->replaced_version_ = previous_version;
   loader->file_fingerprint_ = std::move(fingerprint);
-  report_loaded_roster(*membership.roster);
   loader->handle_version_write(write_result);
   if (received || received.error().code != ErrorCode::kNotFound) {
     loader->keep_if_newest(std::move(received));
   }
   loader->update_holder();
+  report_loaded_roster(*loader->holder_.get());
   loader->poll_files();
   return loader;
 }
@@ -191,6 +241,26 @@ RosterLoader::RosterLoader(EventLoop& loop, RosterConfig config, Asn local_asn,
   // Exported from 0, so that the first failure is an increase.
   get_failure_counter();
   get_received_error_counter();
+  holder_.subscribe([this] { update_signer(); });
+}
+
+void RosterLoader::prefer_signing_key(const PublicKey& key) {
+  preferred_key_ = key;
+  update_signer();
+}
+
+// Members of earlier releases know only the keys that the roster itself lists.
+void RosterLoader::update_signer() {
+  const auto is_listed = [&](const Roster& roster, const PrivateKey& key) {
+    const Member* member = roster.find_member(local_asn_);
+    return member != nullptr && std::ranges::count(member->signing_keys, key.public_key) > 0;
+  };
+  const auto get_rank = [&](const PrivateKey& key) {
+    return std::tuple(is_listed(*holder_.get(), key), key.public_key == preferred_key_,
+                      is_listed(*holder_.get_base(), key));
+  };
+  signer_ =
+      Ed25519Signer(local_asn_, *std::ranges::max_element(installed_.signing_keys, {}, get_rank));
 }
 
 void RosterLoader::reload() {
@@ -200,16 +270,18 @@ void RosterLoader::reload() {
         *membership = accept_membership(config_, local_asn_, data_directory_, newest.get());
       },
       [this, membership] {
-        if (*membership) start_version_write((*membership)->roster);
         apply_membership(*membership);
+        if (*membership) start_version_write();
       });
 }
 
-void RosterLoader::start_version_write(const std::shared_ptr<const Roster>& roster) {
+void RosterLoader::start_version_write() {
   const auto result = std::make_shared<Result<>>();
   loop_.run_blocking(
-      [this, roster, result, now_ms = to_unix_ms(loop_.wall_now())] {
-        *result = store_roster_history(*roster, data_directory_, now_ms);
+      [this, file_roster = installed_.roster,
+       installed = select_installed_roster(config_, local_asn_, installed_, newest_), result,
+       now_ms = to_unix_ms(loop_.wall_now())] {
+        *result = store_roster_history(*file_roster, *installed, data_directory_, now_ms);
       },
       [this, result] { handle_version_write(*result); });
 }
@@ -265,14 +337,16 @@ void RosterLoader::apply_membership(const Result<Membership>& membership) {
                   membership.error().message);
   } else if (membership->roster->get_version() >= current_version) {
     installed_ = *membership;
-    report_loaded_roster(*installed_.roster);
-    signer_ = Ed25519Signer(local_asn_, installed_.signing_key);
     if (get_newest_version() <= installed_.roster->get_version() ||
         !verify_roster(*newest_, installed_.trust)) {
       newest_ = installed_.signed_roster;
     }
   }
   update_holder();
+  if (!membership) return;
+  report_loaded_roster(*holder_.get());
+  for (const auto& handler : reload_handlers_) handler();
+  update_signer();
 }
 
 void RosterLoader::keep_if_newest(Result<SignedRoster> roster) {
@@ -283,13 +357,18 @@ void RosterLoader::keep_if_newest(Result<SignedRoster> roster) {
 }
 
 void RosterLoader::update_holder() {
-  const std::pair versions(installed_.roster->get_version(), get_newest_version());
-  if (std::exchange(applied_versions_, versions) == versions) return;
+  const auto roster = select_installed_roster(config_, local_asn_, installed_, newest_);
+  const std::pair versions(roster->get_version(), get_newest_version());
+  // A roster under a new trust file may have the version of one that was installed automatically.
+  if (std::exchange(applied_versions_, versions) == versions &&
+      (versions.first != versions.second || *roster == *holder_.get_base())) {
+    return;
+  }
   get_gauge("roster_newest_version", "Highest version of a valid roster, installed or from a peer.")
       .Set(static_cast<double>(versions.second));
   if (versions.first == versions.second) {
     clear_warning("roster_not_installed");
-    return holder_.set(installed_.roster);
+    return holder_.set(roster);
   }
   set_warning(
       "roster_not_installed",

@@ -1,7 +1,9 @@
 // Keeps a manager's roster and signing key current. An old roster has valid signatures too, and
 // would readmit a revoked member, so the highest accepted version is stored in the data directory
 // and a lower one is refused, also after a restart. That directory can be lost or restored too, so
-// the revocations of a newer roster from a peer apply on top of the installed one.
+// the revocations of a newer roster from a peer apply on top of the installed one. With
+// `auto_install` that roster applies as a whole. It still leaves the stored version unchanged, so a
+// new trust file recovers from stolen alliance keys.
 #pragma once
 
 #include <filesystem>
@@ -10,6 +12,7 @@
 
 #include "common/event_loop.h"
 #include "common/toml_reader.h"
+#include "roster/key_rotation.h"
 #include "roster/roster.h"
 #include "roster/roster_file.h"
 #include "roster/signature.h"
@@ -20,6 +23,7 @@ struct RosterConfig {
   std::filesystem::path file;
   std::filesystem::path trust_file;
   std::filesystem::path signing_key_file;
+  bool auto_install = false;
 };
 
 // Reads the [roster] table of a manager's configuration.
@@ -27,13 +31,21 @@ RosterConfig read_roster_config(const TomlTable& root);
 
 struct Membership {
   std::shared_ptr<const Roster> roster;
-  PrivateKey signing_key;  // The first key of signing_key_file that the roster lists.
+  PrivateKey signing_key;  // The first of `signing_keys` that the roster allows.
   std::shared_ptr<const SignedRoster> signed_roster;  // Owns `roster`.
   AllianceTrust trust;
+  std::vector<PrivateKey> signing_keys;
+  std::shared_ptr<const KeyRotation> key_rotation;  // May be null.
 };
 
-// Reads the files and checks the roster's signatures, but not its version.
-Result<Membership> read_membership(const RosterConfig& config, Asn local_asn);
+// Reads the files and checks the roster's signatures, but not its version. `data_directory` is
+// needed only with auto_install, after which the roster file may list none of the current keys.
+Result<Membership> read_membership(const RosterConfig& config, Asn local_asn,
+                                   const std::filesystem::path& data_directory = {});
+
+// Returns the roster that the manager of `data_directory` has installed by itself, or nullopt.
+std::optional<SignedRoster> read_auto_installed_roster(const RosterConfig& config, Asn local_asn,
+                                                       const std::filesystem::path& data_directory);
 
 // Returns the last version accepted in `data_directory`, or 0. Fails if `roster` is a rollback.
 Result<uint64_t> check_accepted_version(const Roster& roster,
@@ -57,6 +69,19 @@ class RosterLoader {
   // The roster always lists the local member.
   RosterHolder& get_holder() { return holder_; }
   Signer& get_signer() { return signer_; }
+  const RosterConfig& get_config() const { return config_; }
+  // Returns the earlier version if the roster file changed while no manager ran, and otherwise 0.
+  uint64_t get_replaced_version() const { return replaced_version_; }
+
+  const std::shared_ptr<const KeyRotation>& get_key_rotation() const {
+    return installed_.key_rotation;
+  }
+  // Signs with `key` whenever it is valid, instead of the oldest valid key.
+  void prefer_signing_key(const PublicKey& key);
+  // `handler` runs after each successful reload.
+  void add_reload_handler(std::function<void()> handler) {
+    reload_handlers_.push_back(std::move(handler));
+  }
 
   using ReadExecutor =
       std::function<void(std::function<void()> work, std::function<void()> on_done)>;
@@ -71,8 +96,8 @@ class RosterLoader {
   const SignedRoster& get_newest_roster() const { return *newest_; }
   uint64_t get_newest_version() const { return newest_->roster.get_version(); }
 
-  // Stores the roster file `text` and applies its revocations, if it has the quorum's signatures
-  // and is the newest. `on_done` runs after that, also for an invalid roster.
+  // Stores the roster file `text` and applies it or its revocations, if it has the quorum's
+  // signatures and is the newest. `on_done` runs after that, also for an invalid roster.
   void receive_roster(std::string text, const NodeId& sender, std::function<void()> on_done);
 
  private:
@@ -81,10 +106,11 @@ class RosterLoader {
 
   void poll_files();
   void apply_membership(const Result<Membership>& membership);
-  void start_version_write(const std::shared_ptr<const Roster>& roster);
+  void start_version_write();
   void handle_version_write(const Result<>& result);
   void keep_if_newest(Result<SignedRoster> roster);
   void update_holder();
+  void update_signer();
 
   EventLoop& loop_;
   ReadExecutor run_read_ = std::bind_front(&EventLoop::run_blocking, &loop_);
@@ -93,8 +119,11 @@ class RosterLoader {
   const std::filesystem::path data_directory_;
   Membership installed_;
   std::shared_ptr<const SignedRoster> newest_;
-  // The versions of `installed_` and `newest_` from which the holder's roster was derived.
+  // The versions of the roster that is installed, by either means, and of `newest_`.
   std::pair<uint64_t, uint64_t> applied_versions_;
+  uint64_t replaced_version_ = 0;
+  std::optional<PublicKey> preferred_key_;
+  std::vector<std::function<void()>> reload_handlers_;
   RosterHolder holder_;
   Ed25519Signer signer_;
   std::string file_fingerprint_;

@@ -146,16 +146,23 @@ Result<VerifiedRequest> DelegationService::verify_delegation(
   static auto& checks =
       get_counter("signature_checks_total", "Signatures verified.", {{"message", "request"}});
   checks.Increment();
+  const Roster& roster = context_.graph->get_roster();
   BIFROST_ASSIGN(wire::Request request,
-                 parse_signed_request(delegation.request(), signer_, context_.graph->get_roster()));
-  if (request.clock_id() == 0) {
-    return make_input_error("{} runs release 0.4.0 or earlier, and must upgrade",
-                            Asn{delegation.request().signer_asn()});
+                 parse_signed_request(delegation.request(), signer_, roster));
+  const Member& origin = *roster.find_member(Asn{delegation.request().signer_asn()});
+  const Result<> validity = validate_request(request, origin.asn, roster);
+  if (!validity && (validity.error().code != ErrorCode::kForbidden || !origin.published ||
+                    !origin.published->has_invalid_prefixes)) {
+    return tl::unexpected(validity.error());
   }
-  return make_verified_request(std::move(request), delegation.request(),
-                               sender_status.to_local_time(delegation.reference()),
-                               std::min(sender_status.to_local_time(delegation.deadline_ns()),
-                                        context_.loop.now() + kMaxRequestTimeout));
+  if (request.clock_id() == 0)
+    return make_input_error("{} runs release 0.4.0 or earlier, and must upgrade", origin.asn);
+  VerifiedRequest verified = make_verified_request(
+      std::move(request), delegation.request(), sender_status.to_local_time(delegation.reference()),
+      std::min(sender_status.to_local_time(delegation.deadline_ns()),
+               context_.loop.now() + kMaxRequestTimeout));
+  if (!validity) verified.refusal = validity.error().message;
+  return verified;
 }
 
 void DelegationService::handle_delegation(const NodeId& sender, wire::Delegation& delegation) {
@@ -207,7 +214,7 @@ void DelegationService::handle_delegation(const NodeId& sender, wire::Delegation
                        .detail = fmt::format("relay memory for {} is full", request->origin)});
     return;
   }
-  if (request->request->query().forwards_on_match()) {
+  if (request->request->query().forwards_on_match() && !request->refusal) {
     forwarder_.add_request(*request, delegation.request(),
                            {.sender = sender, .memory_charge = charge});
   }

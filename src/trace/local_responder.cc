@@ -1,6 +1,7 @@
 #include "trace/local_responder.h"
 
 #include "common/fault_counter.h"
+#include "roster/release.h"
 #include "trace/match_compaction.h"
 #include "trace/reference_shift.h"
 
@@ -44,6 +45,10 @@ LocalResponder::Execution* LocalResponder::find_duplicate(const VerifiedRequest&
 }
 
 void LocalResponder::answer_request(const VerifiedRequest& request, Callback on_done) {
+  if (request.refusal) {
+    return on_done(tl::unexpected(MemberFailure{
+        .asn = local_asn_, .reason = wire::FAILURE_REASON_REFUSED, .detail = *request.refusal}));
+  }
   evict_answers();
   if (Execution* duplicate = find_duplicate(request)) {
     if (duplicate->answer) {
@@ -83,6 +88,12 @@ void LocalResponder::start_execution(ExecutionId id) {
   IncomingRequest request = static_cast<const IncomingRequest&>(execution.request);
   request.request = apply_window_margin(request.request, local_asn_,
                                         execution.arrival_time - request.reference.time);
+  if (request.request->asks_release()) {
+    wire::Answer answer;
+    answer.mutable_query();
+    answer.set_release(get_release());
+    return complete_execution(id, std::move(answer));
+  }
   const auto handler = handlers_.find(request.request->body_case());
   if (handler == handlers_.end()) {
     fail_execution(id, wire::FAILURE_REASON_REFUSED);

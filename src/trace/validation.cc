@@ -201,7 +201,6 @@ Result<wire::Request> parse_signed_request(const wire::Signed& message, const Si
   wire::Request request;
   if (!parse_bounded_message(message.payload(), request))
     return make_input_error("malformed request");
-  BIFROST_TRY(validate_request(request, origin, roster));
   return request;
 }
 

@@ -21,6 +21,8 @@ struct VerifiedRequest : IncomingRequest {
   std::string hash;
   wire::Priority priority = wire::PRIORITY_TRACE;  // From get_effective_priority().
   Asn sender;  // The neighbor that delivered it. Unset at the origin.
+  // If set, this member refuses the request but passes it on: another may find its prefix valid.
+  std::optional<std::string> refusal;
 };
 
 // Returns the watch's filter and then its further filters.
@@ -29,7 +31,7 @@ Result<std::vector<TrafficFilter>> decode_watched_filters(const wire::Watch& wat
 // Requires a body, and that a query's samples and watch lie in the prefixes of `origin`.
 Result<> validate_request(const wire::Request& request, Asn origin, const Roster& roster);
 
-// Checks the signature, then parses and validates the payload.
+// Checks the signature, then parses the payload.
 Result<wire::Request> parse_signed_request(const wire::Signed& message, const Signer& signer,
                                            const Roster& roster);
 

@@ -10,6 +10,7 @@ pytest.register_assert_rewrite("support")
 
 from support.browser import Console  # noqa: E402
 from support.lab import Lab  # noqa: E402
+from support.loopback_alliance import LoopbackAlliance  # noqa: E402
 from support.namespaces import Namespace  # noqa: E402
 
 
@@ -84,6 +85,14 @@ def isolated_namespace(create_namespace):
     """Runs the whole test, with its labs, in a Namespace."""
     with create_namespace().enter() as namespace:
         yield namespace
+
+
+@pytest.fixture
+def alliance(isolated_namespace, tmp_path):
+    """Returns a LoopbackAlliance without members. The teardown fails the test after a crash."""
+    alliance = LoopbackAlliance(isolated_namespace, tmp_path)
+    yield alliance
+    alliance.stop()
 
 
 @pytest.fixture

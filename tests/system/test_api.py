@@ -95,6 +95,11 @@ def test_every_operation_agrees_with_openapi_file(start_lab):
     assert client.call(victim, "GET", "/v1/audit")["records"][-1]["action"] == "incident_opened"
     lab.get_probe(VICTIM_ASN, "a-b").kill()
     wait_until(lambda: "last_seen_unix_s" in str(client.call(victim, "GET", "/v1/status")))
+    prefixes = ["198.18.0.0/24", "198.19.0.0/24"]
+    replaced = client.call(victim, "PUT", "/v1/prefixes", {"prefixes": prefixes})
+    assert [entry["prefix"] for entry in replaced["prefixes"]] == prefixes[1:]
+    changed = client.call(victim, "PATCH", "/v1/prefixes", {"withdraw": prefixes[1:]})
+    assert (changed["valid_count"], changed["invalid_count"]) == (3, 0)
     # Each remaining operation must work without parameters.
     for method, path in OPERATIONS.keys() - client.called_operations:
         client.call(victim, method, path)

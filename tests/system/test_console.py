@@ -603,3 +603,19 @@ def test_warning_names_limit_that_drops_clients(start_lab, console):
     console.click_label("tcp_syn to")
     console.wait_for_text("main [role=alert]", "% on b-edge of AS64513")
     console.wait_for_text(".tile", "not visible to the probes")
+
+
+def test_alliance_page_shows_versions_and_prefixes(start_lab, console):
+    lab = start_lab(make_chain(3))
+    manager = lab.get_manager(VICTIM_ASN)
+    manager.request("PATCH", "/v1/prefixes", {"add": ["198.19.0.0/24"]})
+    for index in range(2):
+        lab.get_manager(VICTIM_ASN + 2, index).kill()
+    console.sign_in(manager)
+    console.driver.get(f"{manager.api_url}/#/alliance")
+    console.wait_for_text("[aria-label=Members] .badge.critical", "unreached")
+    cells = console.read_texts("[aria-label=Members] td + td")
+    release = manager.get("/v1/status")["version"]
+    assert cells[:4] == ["1", release] * 2
+    console.wait_for_text("[aria-label='Own prefixes'] .badge.critical", "not valid")
+    console.save_screenshot("alliance")

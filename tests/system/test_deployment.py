@@ -40,6 +40,14 @@ def run_section(hosts, title):
         hosts["Alpha" if name == "Maintainer" else name].get_output(script)
 
 
+def wait_for_roster(host, version):
+    def list_versions():
+        members = json.loads(host.get_output("bifrost roster status --json"))["members"]
+        return [member["roster_version"] for member in members]
+
+    wait_until(lambda: list_versions() == [version] * len(MEMBERS))
+
+
 def connect_chain(namespaces):
     """Routes between the victim, the three members and the flood's source."""
     addresses = [VICTIM, "192.0.2.1", "192.0.2.2", "192.0.2.3", "203.0.113.1"]
@@ -152,14 +160,20 @@ def test_documented_alliance_limits_flood_and_rotates_keys(create_namespace, tmp
         wait_until(lambda: measure_delivered_fraction(source, victim) < 0.1)
 
         alpha.get_output("bifrost certificate renew; systemctl reload 'bifrost-*'")
-        run_section(hosts, "Renew certificates and keys")
-        for host in hosts.values():
-            manager_log = host.log_directory / "bifrost-manager.log"
-            wait_until(lambda: "loaded roster version 3" in manager_log.read_text())
+        run_section(hosts, "Rotate the CA")
+        wait_for_roster(alpha, 3)
+        ((_, rotation),) = SCRIPTS["Rotate the node keys"]
+        assert len(rotation.splitlines()) <= 3
+        alpha.get_output(rotation.replace("rotate-node-keys", "rotate-node-keys --grace-s 4"))
+        command = "bifrost audit --action keys_changed --json"
+        wait_until(lambda: len(json.loads(gamma.get_output(command))["records"]) == 2)
+        wait_for_roster(gamma, 3)
+        run_section(hosts, "Add or remove a link")
         wait_until(lambda: list_problems(alpha) == [])
         assert list(map(list_limits, (alpha, beta, gamma))) == [[], [], [("upstream", "active")]]
 
     assert alpha.run("bifrost alert 198.18.12.1").returncode != 0
+    run_section(hosts, "Change the roster")
     run_section(hosts, "Add a prefix")
     wait_until(lambda: alpha.run("bifrost alert 198.18.12.1").returncode == 0)
     for log in tmp_path.glob("*/bifrost-*.log"):

@@ -180,6 +180,78 @@ def test_link_is_added_to_every_replica(workspace):
     assert 'probe = "10.0.0.4:7500"' in (workspace.directory / "c/manager-1.toml").read_text()
 
 
+@pytest.mark.parametrize(
+    "options",
+    [
+        "--kind member --peer-asn 64514 --interface eth2",
+        "--kind customer --feed-in [::1]:1 --feed-out [::1]:2",
+        "--kind external --peer-asn 65010 --exporter 192.0.2.1 --ifindex 5,6",
+        "--kind customer --unprobed",
+    ],
+)
+def test_link_commands_are_idempotent_and_undo_each_other(workspace, options):
+    initial_files = read_files(workspace.directory)
+    workspace.run(f"member add-link second -d a {options}")
+    added_files = read_files(workspace.directory)
+    assert workspace.run(f"member add-link second -d a {options}") == "no change\n"
+    assert read_files(workspace.directory) == added_files
+    workspace.run("member remove-link second -d a")
+    assert workspace.run("member remove-link second -d a") == "no change\n"
+    files = read_files(workspace.directory)
+    ca_file = workspace.directory / "a/ca.crt"
+    has_probe = workspace.directory / "a/probe/second.pem" in added_files
+    assert (b"X509 CRL" in files.pop(ca_file)) == has_probe
+    del initial_files[ca_file]
+    assert files == initial_files
+
+
+def test_link_is_removed_from_an_edited_file(workspace):
+    workspace.run("member add-link clean -d a --kind scrubber --unprobed")
+    workspace.assert_refused(
+        "member add-link a-b -d a --kind member --peer-asn 64513 --interface eth9", "--interface"
+    )
+    workspace.replace_text("a/manager.toml", '[[links]]\nid = "c', '# Kept.\n[[ Links ]]\nid = "c')
+    with (workspace.directory / "a/manager.toml").open("a") as config:
+        config.write('[[prefixes]]\nprefix = "198.18.0.1"\n')
+        config.write('scrubber = {link = "clean", capacity_bps = 1e9}\n')
+    workspace.replace_text("a/manager.toml", "\n", "\r\n")
+    workspace.assert_refused("member remove-link clean -d a", "[[prefixes]] names the link clean")
+    workspace.run("member remove-link a-b -d a")
+    text = (workspace.directory / "a/manager.toml").read_text()
+    assert "a-b" not in text and '# Kept.\n[[ Links ]]\nid = "clean"' in text
+    assert "64513" not in (workspace.directory / "a/member.toml").read_text()
+
+
+def test_signer_sees_every_change_since_the_last_signed_roster(workspace):
+    workspace.replace_text("b/member.toml", '"198.18.1.1/32"', '"198.18.9.0/24"')
+    workspace.replace_text("a/member.toml", "prefixes =", "customer_asns = 'as65001'\nprefixes =")
+    for name in "ab":
+        workspace.run(f"roster update {name}/member.toml")
+    expected_rows = [
+        ["AS64512", "added", "customer_asns", "AS65001"],
+        ["AS64513", "removed", "prefixes", "198.18.1.1/32"],
+        ["AS64513", "added", "prefixes", "198.18.9.0/24"],
+    ]
+    for command in ("diff", "diff a/roster.toml roster.toml", "sign --key x.key"):
+        lines = workspace.run(f"roster {command}").splitlines()
+        assert [line.split() for line in lines if line.startswith("AS6")] == expected_rows
+    workspace.assert_refused("roster diff a/roster.toml -d b", "name the old roster")
+
+
+def test_node_keys_rotate_before_and_after_a_rotation_of_the_ca(workspace):
+    for _ in range(3):
+        workspace.run("member rotate-node-keys -d a")
+        workspace.run("config check a")
+    workspace.run("member rotate-keys -d a")
+    workspace.assert_refused("member rotate-node-keys -d a", "a rotation is in progress")
+    for commands in (["certificate renew", "member retire-keys"], ["member rotate-node-keys"]):
+        workspace.run("roster update a/member.toml")
+        workspace.sign_roster()
+        for command in ("roster install", *commands):
+            workspace.run(f"{command} -d a")
+            workspace.run("config check a")
+
+
 def test_config_check_names_the_cause(workspace):
     for name, old, new, expected_error in [
         ("a/enforcer.toml", "# metrics_listen", "metrics", 'enforcer.toml:6: unknown setting "met'),

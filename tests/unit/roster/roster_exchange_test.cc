@@ -109,6 +109,31 @@ TEST_F(RosterExchangeTest, ReceivedRosterGrantsNothingUntilItIsInstalled) {
   EXPECT_EQ(get_roster(2), Roster(2, members_));
 }
 
+TEST_F(RosterExchangeTest, RosterInstallsItselfOnlyUnderTheCurrentTrustFile) {
+  const NodeId node{{3}, Role::kManager, "1"};
+  const TemporaryDirectory directory;
+  RosterConfig config = hosts_[3].config;
+  config.auto_install = true;
+  const auto loader = RosterLoader::create(loop_, config, {3}, directory.get_path()).value();
+  const RosterExchange exchange(loop_, network_.get_transport(node), *loader);
+  network_.connect(get_node(1), node);
+  const std::vector<Member> initial_members = members_;
+  members_.emplace_back(members_[0]).asn = {5};
+  install_roster(1, INT64_MAX);
+  EXPECT_EQ(*loader->get_holder().get(), Roster(INT64_MAX, members_));
+  SimulatedLoop restarted_loop;
+  const auto restarted = RosterLoader::create(restarted_loop, config, {3}, directory.get_path());
+  EXPECT_EQ(*restarted.value()->get_holder().get(), Roster(INT64_MAX, members_));
+  EXPECT_EQ(restarted.value()->get_holder().get_stored_join_version({5}), INT64_MAX);
+
+  // The alliance replaces its stolen key.
+  key_ = generate_private_key();
+  members_ = initial_members;
+  write_roster(3, 2);
+  loop_.run_for(1min);
+  EXPECT_EQ(*loader->get_holder().get(), Roster(2, members_));
+}
+
 // The roster's version 2 lacks manager 0 of member 1. Only that member's manager 1 has it.
 class RemovedManagerTest : public RosterExchangeTest {
  protected:

@@ -188,6 +188,20 @@ TEST(MisbehaviorTest, RelayRefusesUnauthorizedRequests) {
   EXPECT_EQ(rejected_delegations.get_increase(), 6);
 }
 
+TEST(MisbehaviorTest, RelayPassesOnAPublishedPrefixThatItRefusesItself) {
+  TestAlliance alliance({{1, 2}, {2, 3}});
+  for (const uint32_t asn : {1, 2, 3}) {
+    PublishedPrefixes prefixes{.has_invalid_prefixes = asn == 2};
+    if (asn != 2) prefixes.own = {*parse_prefix("192.0.2.0/24")};
+    alliance.managers.at(make_manager_id(asn))
+        .roster.set_published_state(
+            {.prefixes = {{{1}, std::make_shared<const PublishedPrefixes>(prefixes)}}});
+  }
+  EXPECT_THAT(alliance.run_request(make_query("192.0.2.1")).failures,
+              ElementsAre(Pair(2, "refused")));
+  EXPECT_EQ(alliance.execution_counts.size(), 2);
+}
+
 TEST(MisbehaviorTest, OriginSendsNoQueryForForeignPrefix) {
   TestAlliance alliance(Edges{{1, 2}});
   EXPECT_THAT(alliance.run_request(make_query("10.2.0.1")).failures,

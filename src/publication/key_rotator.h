@@ -1,0 +1,36 @@
+// Carries out the rotation that the signing key file describes. It publishes the new key at once,
+// signs with it after half of the grace period, and revokes the earlier signing keys and node
+// certificates at its end. No message is therefore signed with a key that its receiver lacks.
+#pragma once
+
+#include "publication/publication_exchange.h"
+#include "publication/version_survey.h"
+#include "roster/roster_loader.h"
+
+namespace bifrost {
+
+class KeyRotator {
+ public:
+  // `is_new` is false if an earlier process or another replica has applied `list`.
+  using RevocationHandler = std::function<void(const RevocationList& list, bool is_new)>;
+
+  KeyRotator(EventLoop& loop, RosterLoader& loader, PublicationExchange& exchange,
+             VersionSurvey& survey, RevocationHandler revoke_certificates);
+
+ private:
+  void start_rotation();
+  void switch_key_if_supported();
+  void publish_keys(const wire::Signed& message);
+  bool is_new_key_in_roster() const;
+
+  EventLoop& loop_;
+  RosterLoader& loader_;
+  PublicationExchange& exchange_;
+  VersionSurvey& survey_;
+  RevocationHandler revoke_certificates_;
+  std::shared_ptr<const KeyRotation> rotation_;
+  Timer key_timer_;
+  Timer certificate_timer_;
+};
+
+}  // namespace bifrost

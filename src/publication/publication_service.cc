@@ -1,0 +1,66 @@
+#include "publication/publication_service.h"
+
+namespace bifrost {
+namespace {
+
+constexpr Duration kApplyTimeout = 10s;
+constexpr Duration kApplyPollInterval = 10ms;
+
+}  // namespace
+
+PublicationService::PublicationService(const PublicationEnvironment& environment, RpkiConfig rpki,
+                                       BmpConfig bmp, const std::filesystem::path& data_directory)
+    : environment_(environment),
+      exchange_(environment.loop, environment.transport, environment.loader.get_holder(),
+                environment.loader.get_signer()),
+      store_(environment.loop, exchange_, data_directory / "publications.sqlite"),
+      rtr_(rpki.caches.empty() ? nullptr
+                               : std::make_unique<RtrClient>(environment.loop, std::move(rpki),
+                                                             data_directory / "roas")),
+      authority_(environment.loop, environment.run_in_background, environment.loader.get_holder(),
+                 exchange_, rtr_ ? rtr_->get_roas() : nullptr),
+      audit_(environment.loop, environment.log, environment.loader,
+             environment.transport.get_local_node()),
+      api_prefixes_(environment.loop, environment.run_in_background, environment.registers,
+                    std::bind_front(&RegisterReplica::has_quorum, &environment.registers),
+                    exchange_),
+      survey_(environment.loop, environment.requester),
+      rotator_(environment.loop, environment.loader, exchange_, survey_,
+               [this](const RevocationList& list, bool is_new) {
+                 environment_.transport.add_revocation_list(list);
+                 if (is_new) audit_.record_revocations(list);
+               }),
+      bmp_(environment.loop, environment.run_in_background, std::move(bmp),
+           environment.loader.get_holder(), exchange_) {}
+
+Result<> PublicationService::start() {
+  if (rtr_) BIFROST_TRY(rtr_->start(std::bind_front(&PrefixAuthority::set_roas, &authority_)));
+  return bmp_.start_listening();
+}
+
+Result<PrefixSnapshot> PublicationService::take_snapshot(Asn asn) const {
+  PrefixSnapshot snapshot{environment_.loader.get_holder().get(), asn, authority_.get_roas()};
+  if (snapshot.roster->find_member(asn) == nullptr)
+    return make_error(ErrorCode::kNotFound, "{} is not in the roster", asn);
+  for (const auto& [key, publication] : select_publications(exchange_.get_publications(), asn)) {
+    if (!publication.chunks.empty() && key.source != "roster")
+      snapshot.sources[key.source] = publication.chunks;
+  }
+  return snapshot;
+}
+
+void PublicationService::wait_until_applied(std::function<void()> on_done) {
+  waiters_.emplace(environment_.loop.now() + kApplyTimeout, std::move(on_done));
+  notify_waiters();
+}
+
+void PublicationService::notify_waiters() {
+  const bool is_applied =
+      api_prefixes_.is_current() && authority_.is_current(exchange_.get_local_node().asn);
+  while (!waiters_.empty() && (is_applied || waiters_.begin()->first <= environment_.loop.now()))
+    waiters_.extract(waiters_.begin()).mapped()();
+  if (!waiters_.empty())
+    waiter_timer_ = environment_.loop.schedule(kApplyPollInterval, [this] { notify_waiters(); });
+}
+
+}  // namespace bifrost

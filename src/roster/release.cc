@@ -1,0 +1,9 @@
+#include "roster/release.h"
+
+namespace bifrost {
+
+const char* get_release() {
+  return BIFROST_VERSION;
+}
+
+}  // namespace bifrost

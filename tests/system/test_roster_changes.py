@@ -1,0 +1,146 @@
+"""Changes of the roster, of keys and of links in a running alliance."""
+
+import os
+import re
+import shutil
+from pathlib import Path
+
+import pytest
+
+from support.lab import wait_until
+from support.loopback_alliance import list_changes, wait_for_protected
+from support.operator import run_cli
+
+PREVIOUS_BIN = os.environ.get("BIFROST_PREVIOUS_BIN")
+GRANT = "--grant 10.0.0.0/8"
+
+
+def list_versions(manager):
+    return [member["roster_version"] for member in manager.get("/v1/roster")["members"]]
+
+
+def list_signing_changes(manager):
+    """Returns True for each added and False for each removed signing key."""
+    changes = list_changes(manager, "keys_changed")
+    return [old_value is None for name, old_value, _ in changes if name.endswith("signing_keys")]
+
+
+@pytest.mark.sanitizer
+def test_roster_installs_itself_except_where_the_operator_declines(alliance):
+    first, second, manual = (alliance.add_member(count) for count in (1, 2, 1))
+    config_file = manual.managers[0].config_file
+    config_file.write_text(config_file.read_text().replace("auto_install = true", ""))
+    alliance.start()
+    alliance.wait_until_ready()
+    late_replica = second.managers[1]
+    late_replica.kill()
+
+    joining = alliance.add_member()
+    assert re.search(r"AS64515 +added +member +Member3", alliance.run("roster diff"))
+    alliance.start(joining)
+    first.run("roster install")
+    wait_until(lambda: list_versions(first.managers[0])[:3] == [4, 4, 3])
+    assert re.search(r"AS64514 +Member2 +3 \(BEHIND\)", run_cli(first.managers[0], "roster", "status"))
+    neighbors = second.managers[0].get("/v1/status")["neighbors"]
+    assert [neighbor["roster_version"] for neighbor in neighbors] == [4, 3]
+    shutil.copy(alliance.directory / "roster.toml", alliance.directory / "received.toml")
+    assert "AS64515  added" in manual.run("roster diff received.toml")
+    assert "No member has changed" in second.run("roster diff received.toml")
+    manual.run("roster install")
+    wait_until(lambda: list_versions(first.managers[0]) == [4] * 4)
+
+    late_replica.restart()
+    wait_until(lambda: late_replica.get("/v1/status")["roster_version"] == 4)
+    wait_until(lambda: ("version", "3", "4") in list_changes(late_replica, "roster_changed"))
+    assert ("AS64515.member", None, "Member3") in list_changes(late_replica, "roster_changed")
+    for manager in alliance.list_managers():
+        manager.kill()
+    second.managers[0].restart()
+    assert wait_until(lambda: second.managers[0].get("/v1/status"))["roster_version"] == 4
+
+
+@pytest.mark.sanitizer
+def test_node_keys_rotate_at_one_member_and_lock_out_a_copy(alliance):
+    first = alliance.add_member(2, GRANT)
+    neighbor, distant = (alliance.add_member().managers[0] for _ in range(2))
+    first.add_probed_link("customer")
+    alliance.start()
+    alliance.wait_until_ready()
+    run_cli(first.managers[0], "prefix", "add", "10.0.1.0/24")
+    wait_for_protected([distant], {"10.0.1.0/24"})
+    old_keys = shutil.copytree(first.directory / "manager", alliance.directory / "old-keys")
+    distant.kill()
+    shutil.rmtree(distant.data_directory)
+
+    for rotation_count in (1, 2):
+        first.run("member rotate-node-keys --grace-s 4")
+        first.reload()
+        wait_until(lambda: list_signing_changes(neighbor) == [True, False] * rotation_count)
+    for node in first.nodes:
+        assert "disconnected from" not in node.read_log()
+    distant.restart()
+    wait_for_protected([distant], {"10.0.1.0/24"})
+    wait_until(lambda: list_versions(first.managers[1]) == list_versions(distant) == [3] * 3)
+    names = {change[0] for change in list_changes(first.managers[0], "keys_changed")}
+    assert names == {"certificate", "revoked_certificates", "AS64512.signing_keys"}
+
+    # A manager with the previous certificate is refused.
+    replica = first.managers[1]
+    shutil.copy(old_keys / "1.pem", first.directory / "manager/1.pem")
+    shutil.rmtree(replica.data_directory / "revocations")
+    replica.restart()
+    wait_until(lambda: re.search("certificate of manager:64512/1 rejected", neighbor.read_log()))
+    # With a current certificate and the previous signing key, its answers are.
+    first.managers[0].kill()
+    first.run("certificate issue manager 1")
+    shutil.copy(old_keys / "signing.key", first.directory / "manager/signing.key")
+    replica.restart()
+    wait_until(lambda: neighbor.get("/v1/status")["neighbors"][1]["connected"])
+    wait_until(lambda: list_versions(neighbor) == [None, 3, 3])
+
+
+def test_link_is_added_and_removed_without_a_restart(alliance):
+    member = alliance.add_member(2)
+    alliance.start()
+    alliance.wait_until_ready()
+
+    def list_links():
+        probes = [manager.get("/v1/probes")["probes"] for manager in member.managers]
+        return [[(probe["link"], probe["connected"]) for probe in each] for each in probes]
+
+    member.reload()
+    probe = member.add_probed_link("customer")
+    member.nodes.remove(probe)
+    member.reload()
+    member.nodes.append(probe)
+    probe.restart()
+    wait_until(lambda: list_links() == [[("customer", True)]] * 2)
+    member.managers[1].pause()
+    member.run("member remove-link customer")
+    probe.kill()
+    member.reload()
+    member.managers[1].resume()
+    wait_until(lambda: list_links() == [[], []])
+    alliance.wait_until_ready()
+    assert "revoked_certificates" in str(list_changes(member.managers[0], "keys_changed"))
+
+
+@pytest.mark.skipif(not PREVIOUS_BIN, reason="needs scripts/test-upgrade")
+def test_signing_key_stays_in_use_while_a_member_runs_the_previous_release(alliance):
+    first = alliance.add_member()
+    previous = alliance.add_member(bin_directory=Path(PREVIOUS_BIN).resolve())
+    alliance.add_member()
+    alliance.start()
+    alliance.wait_until_ready()
+    manager = first.managers[0]
+    first.run("member rotate-node-keys --grace-s 2")
+    first.reload()
+    wait_until(lambda: "previous signing key stays" in str(manager.get("/v1/status")["warnings"]))
+    wait_until(lambda: "revoked_certificates" in str(list_changes(manager, "keys_changed")))
+    assert re.search(r"AS64513 +Member1 +3 +3ceab89", run_cli(manager, "roster", "status"))
+    assert list_versions(manager) == [3] * 3
+
+    alliance.run(f"roster update {first.directory}/member.toml")
+    alliance.sign_roster()
+    previous.run("roster install")
+    wait_until(lambda: list_versions(manager) == [4] * 3)
