@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "lease/lease.h"
 #include "manager/manager.h"
 #include "packet/sample_batch.h"
 
@@ -16,29 +17,41 @@ constexpr int kMaxLeasesPerInterval = 32;
 }  // namespace
 
 LeaseSampler::LeaseSampler(Manager& manager) : manager_(manager) {
-  manager_.get_log().subscribe([this](const wire::Event& event) {
-    if (!event.has_lease_samples()) return;
-    attempt_counts_[event.lease_samples().lease_id()] = kMaxSamplingAttemptCount;
-  });
-  sample_new_leases();
+  manager_.get_log().subscribe(std::bind_front(&LeaseSampler::apply_event, this));
+}
+
+void LeaseSampler::apply_event(const wire::Event& event) {
+  if (event.has_lease_samples()) {
+    known_ids_.insert(event.lease_samples().lease_id());
+    unsampled_leases_.erase(event.lease_samples().lease_id());
+  }
+  if (event.lease().action() == wire::LEASE_ACTION_APPROVED) return;
+  for (const wire::LeaseStatus& lease : event.lease().leases()) {
+    if (!is_live(lease.state())) {
+      known_ids_.erase(lease.lease_id());
+      unsampled_leases_.erase(lease.lease_id());
+    } else if (known_ids_.insert(lease.lease_id()).second) {
+      unsampled_leases_[lease.lease_id()] = {lease};
+      if (!timer_) schedule_sampling(0s);
+    }
+  }
+}
+
+// The jitter lets one replica's samples reach the others before they sample the same lease.
+void LeaseSampler::schedule_sampling(Duration min_delay) {
+  EventLoop& loop = manager_.get_loop();
+  timer_ = loop.schedule(min_delay + Duration(loop.generate_random() % kSamplingInterval.count()),
+                         [this] { sample_new_leases(); });
 }
 
 void LeaseSampler::sample_new_leases() {
-  // The jitter lets one replica's samples reach the others before they sample the same lease.
-  EventLoop& loop = manager_.get_loop();
-  timer_ = loop.schedule(kSamplingInterval + 1ms * (loop.generate_random() % 500),
-                         [this] { sample_new_leases(); });
-  std::map<std::string, int> live_counts;
-  int request_count = 0;
-  for (const wire::LeaseStatus& lease : manager_.get_orders().list_leases()) {
-    int& attempt_count = live_counts[lease.lease_id()] = attempt_counts_[lease.lease_id()];
-    if (attempt_count >= kMaxSamplingAttemptCount || request_count == kMaxLeasesPerInterval)
-      continue;
-    ++attempt_count;
-    ++request_count;
-    sample_lease(lease);
+  auto next = unsampled_leases_.begin();
+  for (int count = 0; count < kMaxLeasesPerInterval && next != unsampled_leases_.end(); ++count) {
+    sample_lease(next->second.status);
+    next = ++next->second.attempt_count < kMaxSamplingAttemptCount ? std::next(next)
+                                                                   : unsampled_leases_.erase(next);
   }
-  attempt_counts_ = std::move(live_counts);
+  unsampled_leases_.empty() ? timer_.reset() : schedule_sampling(kSamplingInterval);
 }
 
 void LeaseSampler::sample_lease(const wire::LeaseStatus& lease) {
@@ -57,14 +70,14 @@ void LeaseSampler::sample_lease(const wire::LeaseStatus& lease) {
     if (!response) return;
     const Result<SampleBatchView> samples = SampleBatchView::create(response->samples());
     if (!samples || samples->empty()) return;
-    attempt_counts_[id] = kMaxSamplingAttemptCount;
+    unsampled_leases_.erase(id);
     wire::Event event;
     event.mutable_lease_samples()->set_lease_id(id);
     event.mutable_lease_samples()->set_incident_id(lease.incident_id());
     for (const DigestInput& input : samples->get_inputs()) {
       event.mutable_lease_samples()->add_inputs(input.bytes.data(), input.get_size());
     }
-    manager_.get_log().append(std::move(event), [id](const Result<int>& stored) {
+    manager_.get_log().append_deferred(std::move(event), [id](const Result<int>& stored) {
       if (!stored) spdlog::warn("cannot store samples of lease {}: {}", id, stored.error().message);
     });
   };

@@ -18,12 +18,20 @@ class LeaseSampler {
   LeaseSampler(LeaseSampler&&) = delete;
 
  private:
+  struct UnsampledLease {
+    wire::LeaseStatus status;
+    int attempt_count = 0;
+  };
+
+  void apply_event(const wire::Event& event);
+  void schedule_sampling(Duration min_delay);
   void sample_new_leases();
   void sample_lease(const wire::LeaseStatus& lease);
 
   Manager& manager_;
-  std::map<std::string, int> attempt_counts_;  // By lease id; the maximum once samples are stored.
-  Timer timer_;
+  std::set<std::string> known_ids_;  // Of the leases that the log has as live.
+  std::map<std::string, UnsampledLease> unsampled_leases_;
+  std::optional<Timer> timer_;
 };
 
 }  // namespace bifrost

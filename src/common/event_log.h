@@ -44,6 +44,11 @@ class EventLog {
   // For a change that has already taken effect. `on_done` reports the first attempt. After an
   // error the event keeps its times and is written again, always before any later event.
   virtual void append_with_retry(wire::Event event, AppendCallback on_done) = 0;
+  // Like append_with_retry(), for a record that no reply waits for. It may wait briefly to share a
+  // commit, so a crash can lose it.
+  virtual void append_deferred(wire::Event event, AppendCallback on_done) {
+    append_with_retry(std::move(event), std::move(on_done));
+  }
   // Like an append without an event: succeeds once all events that this replica has accepted so
   // far are durable.
   virtual void flush(AppendCallback on_done) = 0;

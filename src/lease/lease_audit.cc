@@ -92,7 +92,7 @@ void LeaseAudit::record_outcome(const wire::LeaseStatus& status,
     event.mutable_lease()->mutable_merged_incident_ids()->Assign(merged_incident_ids.begin(),
                                                                  merged_incident_ids.end());
   }
-  event_log_.append_with_retry(std::move(event), [](const Result<int>& copy_count) {
+  event_log_.append_deferred(std::move(event), [](const Result<int>& copy_count) {
     if (copy_count) return;
     spdlog::error("cannot store a lease audit record yet: {}", copy_count.error().message);
     if (copy_count.error().code == ErrorCode::kBusy) count_lost_record("storage");

@@ -260,7 +260,7 @@ void OrderService::close_incident(const IncomingRequest& request, const ReplyFun
     const auto recorded =
         leases.empty() ? list_revoked_leases(request.origin, incident_id) : leases;
     if (!recorded.empty()) {
-      event_log_.append_with_retry(
+      event_log_.append_deferred(
           make_lease_event(decision.action(), recorded, to_string(request.origin)), nullptr);
     }
   }

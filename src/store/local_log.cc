@@ -16,6 +16,9 @@ constexpr size_t kMaxRetainedRemoteByteCount = 4 << 20;
 constexpr size_t kMaxRetainedLocalByteCount = 64 << 20;
 // After this long, the other replicas' events no longer wait for the local disk.
 constexpr Duration kCommitStallTimeout = 1500ms;
+// Keeps the syncs, and the other replicas' work, out of the time in which a burst's limits are
+// placed.
+constexpr Duration kMaxCommitDeferral = 100ms;
 constexpr size_t kMaxBatchEventCount = 512;
 // With the event that exceeds this, a batch stays well below the transport's message size limit.
 constexpr size_t kMaxBatchByteCount = 1 << 20;
@@ -149,7 +152,7 @@ Result<> LocalLog::replay(size_t recent_count) {
   return continuity;
 }
 
-void LocalLog::append(wire::Event event, bool is_retried, CommitCallback on_done) {
+void LocalLog::append(wire::Event event, AppendMode mode, CommitCallback on_done) {
   event.set_unix_ms(to_unix_ms(loop_.wall_now()));
   order_time_us_ =
       std::max<uint64_t>(order_time_us_ + 1, std::max<int64_t>(0, event.unix_ms()) * 1000);
@@ -159,7 +162,8 @@ void LocalLog::append(wire::Event event, bool is_retried, CommitCallback on_done
   event.set_logical_time(logical_time_);
   submit({.events = {std::move(event)},
           .is_local = true,
-          .is_retried = is_retried,
+          .is_retried = mode != AppendMode::kOnce,
+          .is_deferred = mode == AppendMode::kDeferred,
           .on_done = std::move(on_done)});
 }
 
@@ -188,8 +192,22 @@ void LocalLog::submit(Submission submission) {
     });
     return;
   }
+  has_urgent_submission_ |= !submission.is_deferred;
   queue_.push_back(std::move(submission));
-  if (!std::exchange(is_committing_, true)) loop_.post([this] { start_commit(); });
+  if (!is_committing_) schedule_commit();
+}
+
+void LocalLog::schedule_commit() {
+  if (has_urgent_submission_) {
+    deferral_timer_.reset();
+    is_committing_ = true;
+    loop_.post([this] { start_commit(); });
+  } else if (!queue_.empty() && !deferral_timer_) {
+    deferral_timer_ = loop_.schedule(kMaxCommitDeferral, [this] {
+      has_urgent_submission_ = true;
+      schedule_commit();
+    });
+  }
 }
 
 // Sequences are assigned here, one commit at a time, so a failed commit leaves no hole.
@@ -200,6 +218,7 @@ void LocalLog::start_commit() {
   commit->submissions = std::exchange(failed_submissions_, {});
   std::ranges::move(queue_, std::back_inserter(commit->submissions));
   queue_.clear();
+  has_urgent_submission_ = false;
   LogPositions positions = positions_;
   for (Submission& submission : commit->submissions) {
     if (!submission.registers.is_empty()) commit->registers = std::move(submission.registers);
@@ -260,8 +279,8 @@ void LocalLog::finish_commit(const Commit& commit) {
     if (!submission.on_done) continue;
     submission.on_done(commit.result.map([&] { return submission.last_sequence; }));
   }
-  is_committing_ = !queue_.empty();
-  if (is_committing_) start_commit();
+  is_committing_ = false;
+  schedule_commit();
 }
 
 void LocalLog::retain_failed_events(const Commit& commit) {

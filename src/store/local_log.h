@@ -28,6 +28,8 @@ class LogPositions {
   std::map<uint64_t, uint64_t> sequences_;
 };
 
+enum class AppendMode { kOnce, kRetried, kDeferred };  // See EventLog.
+
 class LocalLog {
  public:
   // Receives the sequence of the last event.
@@ -48,7 +50,7 @@ class LocalLog {
   // still affect their state. Blocks; call once, before the loop runs.
   Result<> replay(size_t recent_count = 50'000);
 
-  void append(wire::Event event, bool is_retried, CommitCallback on_done);
+  void append(wire::Event event, AppendMode mode, CommitCallback on_done);
   // Commits the events that earlier commits failed to store.
   void flush(CommitCallback on_done) { submit({.on_done = std::move(on_done)}); }
   // Stores `update` in the next commit, so that it shares that commit's syncs. Call it again only
@@ -84,6 +86,7 @@ class LocalLog {
     std::vector<wire::Event> events;
     bool is_local = false;
     bool is_retried = false;  // A local event; those of other replicas always are.
+    bool is_deferred = false;
     CommitCallback on_done;
     uint64_t last_sequence = 0;
     RegisterUpdate registers;  // Their writer repeats them after a failure.
@@ -99,6 +102,7 @@ class LocalLog {
   Result<wire::LogCheckpoint> advance_checkpoint(size_t recent_count);
   Result<wire::LogCheckpoint> extend_checkpoint(wire::LogCheckpoint checkpoint, uint64_t end_time);
   void submit(Submission submission);
+  void schedule_commit();
   void start_commit();
   void handle_stall(const Commit& commit);
   void publish_remote_events(const Submission& submission);
@@ -126,6 +130,8 @@ class LocalLog {
   std::vector<Submission> failed_submissions_;  // Without callbacks.
   std::optional<Error> write_error_;
   bool is_committing_ = false;
+  bool has_urgent_submission_ = false;  // In `queue_`.
+  std::optional<Timer> deferral_timer_;
   bool is_stalled_ = false;
   Timer stall_timer_;
 };

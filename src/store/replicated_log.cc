@@ -80,11 +80,17 @@ bool ReplicatedLog::may_be_ahead(const NodeId& peer, const Replica& replica) con
 }
 
 void ReplicatedLog::append(wire::Event event, AppendCallback on_done) {
-  local_log_.append(std::move(event), false, make_commit_callback(std::move(on_done)));
+  local_log_.append(std::move(event), AppendMode::kOnce, make_commit_callback(std::move(on_done)));
 }
 
 void ReplicatedLog::append_with_retry(wire::Event event, AppendCallback on_done) {
-  local_log_.append(std::move(event), true, make_commit_callback(std::move(on_done)));
+  local_log_.append(std::move(event), AppendMode::kRetried,
+                    make_commit_callback(std::move(on_done)));
+}
+
+void ReplicatedLog::append_deferred(wire::Event event, AppendCallback on_done) {
+  local_log_.append(std::move(event), AppendMode::kDeferred,
+                    make_commit_callback(std::move(on_done)));
 }
 
 void ReplicatedLog::flush(AppendCallback on_done) {

@@ -28,6 +28,7 @@ class ReplicatedLog final : public EventLog {
 
   void append(wire::Event event, AppendCallback on_done) override;
   void append_with_retry(wire::Event event, AppendCallback on_done) override;
+  void append_deferred(wire::Event event, AppendCallback on_done) override;
   void flush(AppendCallback on_done) override;
   bool is_stored(uint64_t writer_id, uint64_t sequence) const override {
     return sequence != 0 && local_log_.get_positions().get_sequence(writer_id) >= sequence;
