@@ -254,14 +254,8 @@ Result<std::string> build_gate_script(const NftablesConfig& config, const Nftabl
   if (entry.rule.bit_rate > kMaxNftablesBitRate) {
     return make_input_error("nftables cannot limit to more than {} bit/s", kMaxNftablesBitRate.bps);
   }
-  std::set<std::string> names = {interface->second};
-  for (const auto* related : {&config.child_interfaces, &config.ingress_devices}) {
-    const auto link_names = related->find(interface->first);
-    if (link_names != related->end())
-      names.insert(link_names->second.begin(), link_names->second.end());
-  }
   std::string elements;
-  for (const std::string& name : names) {
+  for (const std::string& name : list_gate_interfaces(config, interface->first)) {
     elements += fmt::format("\"{}\" timeout {}ms, ", name, to_milliseconds(timeout));
   }
   elements += fmt::format(R"("/t0" comment "{}", "/t1" comment "{}")", format_boot_id(config),

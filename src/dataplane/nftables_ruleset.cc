@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "common/text.h"
+#include "dataplane/nftables_jumps.h"
 #include "dataplane/nftables_statements.h"
 
 namespace bifrost {
@@ -72,41 +73,6 @@ std::string build_limit_script(const NftablesConfig& config, const NftablesRule&
                                const NftablesRules& rules) {
   return build_chain_script(get_nftables_table(config, entry), entry.get_object_name("limit"),
                             build_limit_statements(entry, rules));
-}
-
-// An inbound hook precedes flowtables, defragmentation (-400) and connection tracking (-200).
-std::string format_hook(Direction direction, const std::string& device) {
-  if (direction == wire::DIRECTION_OUT)
-    return fmt::format("egress device \"{}\" priority 450", device);
-  if (device.empty()) return "prerouting priority -450";
-  return fmt::format("ingress device \"{}\" priority -30000", device);
-}
-
-std::string build_jump_script(const NftablesConfig& config, const NftablesRules& rules,
-                              const NftablesObjects& existing) {
-  std::vector<const NftablesRule*> entries;
-  for (const auto& [match, entry] : rules) entries.push_back(&entry);
-  std::ranges::stable_sort(entries, std::greater(), [](const NftablesRule* entry) {
-    return get_precedence(entry->rule.match.filter);
-  });
-  std::string script;
-  NftablesObjects base_chains;
-  for (const NftablesRule* entry : entries) {
-    const RuleMatch& match = entry->rule.match;
-    for (const auto& [base, device] : list_base_chains(config, *entry)) {
-      const std::string name = fmt::format("{} {}", base.table, base.name);
-      if (base_chains.insert(base).second) {
-        script += existing.contains(base) ? fmt::format("flush chain {}\n", name)
-                                          : fmt::format("add chain {} {{ type filter hook {}; }}\n",
-                                                        name, format_hook(match.direction, device));
-      }
-      const Prefix& destination = match.filter.destination;
-      script += fmt::format("add rule {0} {1} daddr {2} jump {3} comment \"{3}\"\n", name,
-                            destination.address.is_ipv6 ? "ip6" : "ip", destination,
-                            entry->get_object_name("rule"));
-    }
-  }
-  return script;
 }
 
 NftablesObjects list_used_objects(const NftablesConfig& config, const NftablesRules& rules) {
@@ -184,6 +150,15 @@ std::map<NftablesObject, std::string> list_base_chains(const NftablesConfig& con
   return chains;
 }
 
+std::set<std::string> list_gate_interfaces(const NftablesConfig& config, const LinkId& link) {
+  std::set<std::string> names = {config.interfaces.at(link)};
+  for (const auto* related : {&config.child_interfaces, &config.ingress_devices}) {
+    if (const auto entry = related->find(link); entry != related->end())
+      names.insert(entry->second.begin(), entry->second.end());
+  }
+  return names;
+}
+
 NftablesObjects list_rule_objects(const NftablesConfig& config, const NftablesRule& entry) {
   const std::string table = get_nftables_table(config, entry);
   NftablesObjects objects = {{"chain", table, entry.get_object_name("rule")},
@@ -230,7 +205,7 @@ std::string build_update_script(const NftablesConfig& config, const NftablesRule
   }
   script += limit_script;
   const auto get_jump = [](const NftablesRules::value_type& element) {
-    return std::tie(element.first, element.second.is_legacy_outbound);
+    return std::tie(element.first, element.second.is_legacy_outbound, element.second.is_adopted);
   };
   if (!std::ranges::equal(old_rules, new_rules, {}, get_jump, get_jump)) {
     script += build_jump_script(config, new_rules, existing);

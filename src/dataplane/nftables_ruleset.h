@@ -2,7 +2,8 @@
 // inet table. An outbound rule is in the netdev table, whose egress hook is the only one that sees
 // fragments once connection tracking reassembles them. Each rule has:
 //
-//   - a chain rule_ID with the match, to which a base chain jumps, and a counter of that name;
+//   - a chain rule_ID with the match, to which a base chain jumps (nftables_jumps.h), and a counter
+//   of that name;
 //   - a gate: a set of interfaces that time out, without which the rule matches no packet. The
 //     comments of its other elements, which stay, store the rule and its annotations;
 //   - a chain limit_ID with the token buckets, which only the match leads to;
@@ -79,8 +80,9 @@ Result<std::string> parse_table_name(std::string_view text);
 std::string get_nftables_family(Direction direction);
 std::string get_nftables_table(const NftablesConfig& config, Direction direction);
 std::string get_nftables_table(const NftablesConfig& config, const NftablesRule& entry);
-// These two require that the rule's link has an interface.
-// The first gives each chain's device, or "" for a hook without one.
+// These three require that the link has an interface.
+std::set<std::string> list_gate_interfaces(const NftablesConfig& config, const LinkId& link);
+// Gives each chain's device, or "" for a hook without one.
 std::map<NftablesObject, std::string> list_base_chains(const NftablesConfig& config,
                                                        const NftablesRule& entry);
 NftablesObjects list_rule_objects(const NftablesConfig& config, const NftablesRule& entry);

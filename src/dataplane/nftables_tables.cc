@@ -2,6 +2,7 @@
 
 #include <libmnl/libmnl.h>
 #include <libnftnl/chain.h>
+#include <libnftnl/expr.h>
 #include <libnftnl/object.h>
 #include <libnftnl/rule.h>
 #include <libnftnl/set.h>
@@ -57,6 +58,23 @@ int add_element_key(nftnl_set_elem* element, void* keys) {
   return 0;
 }
 
+int add_element_chain(nftnl_set_elem* element, void* chains) {
+  if (const char* chain = nftnl_set_elem_get_str(element, NFTNL_SET_ELEM_CHAIN))
+    static_cast<std::set<std::string>*>(chains)->emplace(chain);
+  return 0;
+}
+
+// Only the lookup in a map has a destination register.
+int add_map_name(nftnl_expr* expression, void* names) {
+  if (std::string_view(nftnl_expr_get_str(expression, NFTNL_EXPR_NAME)) == "lookup" &&
+      nftnl_expr_is_set(expression, NFTNL_EXPR_LOOKUP_DREG) &&
+      nftnl_expr_is_set(expression, NFTNL_EXPR_LOOKUP_SET)) {
+    static_cast<std::set<std::string>*>(names)->emplace(
+        nftnl_expr_get_str(expression, NFTNL_EXPR_LOOKUP_SET));
+  }
+  return 0;
+}
+
 class TableReader {
  public:
   TableReader(const NftablesConfig& config, Direction direction, const NetlinkDumper& dump_messages,
@@ -99,28 +117,46 @@ class TableReader {
                                tables_.packet_counts[{"counter", table_, name}] =
                                    nftnl_obj_get_u64(object, NFTNL_OBJ_CTR_PKTS);
                              }));
-    return dump_objects(
-        NFT_MSG_GETRULE, nftnl_rule_alloc, nftnl_rule_free, nftnl_rule_nlmsg_parse,
-        [&](nftnl_rule* rule) {
-          const char* chain = nftnl_rule_get_str(rule, NFTNL_RULE_CHAIN);
-          if (!is_own_object_name(chain)) return;
-          tables_.references[{"chain", table_, chain}].insert(get_rule_comment(rule));
-        });
+    return read_references();
   }
 
  private:
   // Every message type has its table's name in this attribute.
   static constexpr uint16_t kTableAttribute = NFTA_TABLE_NAME;
 
+  Result<> read_references() {
+    std::map<std::string, std::set<std::string>> map_names;  // By chain.
+    BIFROST_TRY(dump_objects(NFT_MSG_GETRULE, nftnl_rule_alloc, nftnl_rule_free,
+                             nftnl_rule_nlmsg_parse, [&](nftnl_rule* rule) {
+                               const char* chain = nftnl_rule_get_str(rule, NFTNL_RULE_CHAIN);
+                               if (!is_own_object_name(chain)) return;
+                               tables_.references[{"chain", table_, chain}].insert(
+                                   get_rule_comment(rule));
+                               nftnl_expr_foreach(rule, add_map_name, &map_names[chain]);
+                             }));
+    for (const auto& [chain, names] : map_names) {
+      std::set<std::string>& targets = tables_.references[{"chain", table_, chain}];
+      for (const std::string& name : names) {
+        if (name.size() > kMaxObjectNameLength) continue;  // It would overrun the request.
+        BIFROST_TRY(read_elements(name, add_element_chain, targets));
+      }
+    }
+    return {};
+  }
+
+  Result<> read_elements(const std::string& set_name, int (*add_element)(nftnl_set_elem*, void*),
+                         std::set<std::string>& values) const {
+    return dump_objects(
+        NFT_MSG_GETSETELEM, nftnl_set_alloc, nftnl_set_free, nftnl_set_elems_nlmsg_parse,
+        [&](nftnl_set* set) { nftnl_set_elem_foreach(set, add_element, &values); }, set_name);
+  }
+
   Result<> read_gates() {
     size_t gate_count = 0;
     for (const NftablesObject& gate : tables_.objects) {
       if (gate.type != "set" || gate.table != table_ || !gate.name.starts_with("gate_")) continue;
       if (++gate_count > kMaxReadGateCount) break;
-      std::set<std::string>& keys = tables_.gate_keys[gate];
-      BIFROST_TRY(dump_objects(
-          NFT_MSG_GETSETELEM, nftnl_set_alloc, nftnl_set_free, nftnl_set_elems_nlmsg_parse,
-          [&](nftnl_set* set) { nftnl_set_elem_foreach(set, add_element_key, &keys); }, gate.name));
+      BIFROST_TRY(read_elements(gate.name, add_element_key, tables_.gate_keys[gate]));
     }
     return {};
   }

@@ -12,6 +12,7 @@ namespace bifrost {
 struct NftablesTables {
   NftablesObjects objects;
   // The comments of each chain's statements, which name the chain, gate or counter that they use.
+  // A base chain also has the targets of its verdict maps.
   std::map<NftablesObject, std::set<std::string>> references;
   std::map<NftablesObject, std::string> devices;     // Of each chain that has exactly one.
   std::map<NftablesObject, uint64_t> packet_counts;  // Of each counter.

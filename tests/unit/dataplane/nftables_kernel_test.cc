@@ -427,6 +427,60 @@ TEST_P(NftablesKernelTest, PacketThatASignatureDropsTakesNoTokenFromThePlainRule
   EXPECT_EQ(forward_packets(make_syn(), 5), 5);
 }
 
+TEST_P(NftablesKernelTest, VerdictMapsLeadEachPacketToItsRules) {
+  // Both links have rules for hosts, for networks and for sources.
+  const auto get_address = [&](int index) {
+    IpAddress address = make_syn().destination;
+    address.bytes[address.get_bytes().size() - 2] = index;
+    return address;
+  };
+  const auto make_request = [&](int source_index, int destination_index) {
+    PacketSpec packet = make_syn(source_index);
+    packet.destination = get_address(destination_index);
+    packet.protocol = kProtocolUdp;
+    packet.destination_port = 53;
+    return packet;
+  };
+  std::vector<Rule> rules;
+  for (int index = 0; index < 12; ++index) {
+    Rule& rule = rules.emplace_back(make_strict_rule());
+    const IpAddress address = get_address(index);
+    rule.match.filter =
+        index < 8
+            ? TrafficFilter{make_prefix(address, address.get_bit_count() - (index < 4 ? 0 : 8)),
+                            wire::VECTOR_UDP}
+            : make_source_filter(get_network(index), 53);
+    set_rule(rule);
+    Rule other = rule;
+    other.match.link = {rule.match.link.value == "edge" ? "core" : "edge"};
+    if (index % 8 == 0) set_rule(other);
+    other = rule;
+    other.match.is_count_only = true;
+    if (index % 4 == 1) set_rule(other);
+  }
+  const auto list_limited_indexes = [&] {
+    std::vector<int> indexes;
+    for (int index = 0; index < 14; ++index) {
+      const PacketSpec packet = index < 8 ? make_request(0, index) : make_request(index, 100);
+      if (forward_packets(packet, 2 * kBurstSize) <= kBurstSize) indexes.push_back(index);
+    }
+    return indexes;
+  };
+  EXPECT_THAT(list_limited_indexes(), testing::ElementsAre(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11));
+  EXPECT_TRUE(KernelRouter::run_command("test $(nft list ruleset | grep -c jump) -le 12"));
+  ASSERT_TRUE(KernelRouter::run_command("echo \"flush ruleset; $(nft list ruleset)\" | nft -f -"));
+  EXPECT_EQ(restart_data_plane().size(), 17);
+  for (const int index : {0, 2, 5, 11}) remove_rule(rules[index]);
+  EXPECT_THAT(list_limited_indexes(), testing::ElementsAre(1, 3, 4, 6, 7, 8, 9, 10));
+  EXPECT_EQ(list_rules().size(), 13);
+
+  ASSERT_TRUE(KernelRouter::run_command(
+      fmt::format("for chain in $(nft list chains | grep -o '[a-z]*bound[a-z_]*'); do "
+                  "nft flush chain {} $chain; done",
+                  get_nftables_table(config_, std::get<1>(GetParam())))));
+  EXPECT_THAT(list_rules(), testing::IsEmpty());
+}
+
 TEST_P(NftablesKernelTest, FragmentLimitWorksWithConnectionTracking) {
   ASSERT_TRUE(
       run_script_("add table inet filter\n"
