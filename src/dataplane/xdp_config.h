@@ -9,7 +9,7 @@
 
 namespace bifrost {
 
-inline constexpr size_t kMaxXdpRuleCount = 1000;
+inline constexpr size_t kMaxXdpRuleCount = 10'000;
 
 struct XdpLink {
   std::string interface;

@@ -10,6 +10,9 @@ namespace {
 
 // A changed list of verified sources is written to a free set, while the old one is still in use.
 constexpr size_t kSpareVerifiedSetCount = 16;
+// Commit 3ceab89 has this many, so its counters and slots stay valid in an upgrade and a downgrade.
+constexpr size_t kSmallSlotCount = 1024;
+static_assert(kXdpMaxSlotCount > kMaxXdpRuleCount);
 
 }  // namespace
 
@@ -19,12 +22,16 @@ Result<std::unique_ptr<XdpLimiter>> XdpLimiter::create(const XdpConfig& config) 
   BIFROST_ASSIGN(limiter->directory_lock_, lock_pin_directory(config.pin_directory));
   BIFROST_ASSIGN(const auto pinned_rules, read_pinned_rules(config.pin_directory));
   const size_t set_count = std::max(config.max_rules, pinned_rules.size()) + kSpareVerifiedSetCount;
-  BIFROST_ASSIGN(limiter->program_, XdpProgram::load(config, set_count));
-  limiter->table_.emplace(*limiter->program_, set_count);
+  const bool fits_small_table =
+      set_count <= kSmallSlotCount &&
+      (pinned_rules.empty() || pinned_rules.rbegin()->first < kSmallSlotCount);
+  const size_t slot_count = fits_small_table ? kSmallSlotCount : size_t{kXdpMaxSlotCount};
+  BIFROST_ASSIGN(limiter->program_, XdpProgram::load(config, slot_count, set_count));
+  limiter->table_.emplace(*limiter->program_);
   for (const auto& [slot, rule] : pinned_rules) {
     if (const Result<> result = limiter->restore_rule(rule, slot); !result) {
       spdlog::warn("cannot restore the rule for {}: {}", rule.match.filter, result.error().message);
-      BIFROST_TRY(limiter->table_->remove_rule(rule.match));
+      limiter->table_->remove_rule(rule.match);
       BIFROST_TRY(remove_pinned_rule(config.pin_directory, slot));
     }
   }
@@ -134,7 +141,8 @@ Result<> XdpLimiter::remove_rule(const RuleMatch& match) {
   const auto entry = table_->get_entries().find(match);
   if (entry == table_->get_entries().end()) return {};
   BIFROST_TRY(remove_pinned_rule(config_.pin_directory, entry->second.slot));
-  return table_->remove_rule(match);
+  table_->remove_rule(match);
+  return {};
 }
 
 Result<std::vector<Rule>> XdpLimiter::list_rules(TimePoint now) {

@@ -34,37 +34,60 @@ Result<> check_monotonic_offset() {
 
 }  // namespace
 
-Result<std::unique_ptr<XdpProgram>> XdpProgram::load(const XdpConfig& config,
+Result<std::unique_ptr<XdpProgram>> XdpProgram::load(const XdpConfig& config, size_t slot_count,
                                                      size_t verified_set_count) {
   BIFROST_TRY(check_monotonic_offset());
   auto program = std::make_unique<XdpProgram>();
-  BIFROST_TRY(program->create_maps_and_programs(config, verified_set_count));
-  BIFROST_ASSIGN(program->rules_,
-                 map_array<XdpRule>(program->get_map_descriptor("rules"), kXdpSlotCount));
-  BIFROST_ASSIGN(
-      program->verified_sets_,
-      map_array<XdpVerifiedSet>(program->get_map_descriptor("verified_sets"), verified_set_count));
+  program->slot_count_ = slot_count;
+  program->verified_set_count_ = verified_set_count;
+  BIFROST_TRY(program->create_maps_and_programs(config));
+  const auto map_elements = [&]<typename Element>(std::shared_ptr<Element>& elements,
+                                                  const char* name, size_t count) {
+    return map_array<Element>(program->get_map_descriptor(name), count).map([&](auto mapping) {
+      elements = std::move(mapping);
+    });
+  };
+  BIFROST_TRY(map_elements(program->index_, ".bss", 1));
+  BIFROST_TRY(map_elements(program->rules_, "rules", slot_count));
+  BIFROST_TRY(map_elements(program->rule_details_, "rule_details", slot_count));
+  BIFROST_TRY(map_elements(program->verified_sets_, "verified_sets", verified_set_count));
   return program;
 }
 
-Result<> XdpProgram::create_maps_and_programs(const XdpConfig& config, size_t verified_set_count) {
+Result<> XdpProgram::create_maps_and_programs(const XdpConfig& config) {
   BIFROST_ASSIGN(object_, open_bpf_object(kEmbeddedObjects[0].second));
   const auto find_map = [&](const char* name) {
     return bpf_object__find_map_by_name(object_.get(), name);
   };
   const size_t line_count = config.retransmission_table_bytes / sizeof(XdpSynLine);
   bpf_map__set_max_entries(find_map("syn_lines"), line_count);
-  bpf_map__set_max_entries(find_map("verified_sets"), verified_set_count);
+  bpf_map__set_max_entries(find_map("verified_sets"), verified_set_count_);
+  for (const char* name : {"rules", "rule_details", "credits", "drop_counts"})
+    bpf_map__set_max_entries(find_map(name), slot_count_);
   for (const char* name : kPinnedMapNames)
     reuse_pinned_map(find_map(name), config.pin_directory / name);
   if (bpf_object__load(object_.get()) != 0) {
     return make_system_error(
         "load", "the BPF programs, which need Linux 6.1, CAP_BPF, CAP_NET_ADMIN and CAP_PERFMON");
   }
+  copy_drop_counts(config.pin_directory / "drop_counts");
   for (const char* name : kPinnedMapNames) {
     BIFROST_TRY(replace_pin(get_map_descriptor(name), config.pin_directory / name));
   }
   return initialize_syn_hash(line_count);
+}
+
+// Only from a map of another size. The copy lacks the drops from now until the programs are
+// replaced.
+void XdpProgram::copy_drop_counts(const std::filesystem::path& path) const {
+  const FileDescriptor pinned(bpf_obj_get(path.c_str()));
+  const auto info = query_bpf_object<bpf_map_info>(pinned.get());
+  if (!info || info->value_size != sizeof(uint64_t) || info->max_entries == slot_count_) return;
+  std::vector<uint64_t> counts(libbpf_num_possible_cpus());
+  for (uint32_t slot = 0;
+       slot < slot_count_ && bpf_map_lookup_elem(pinned.get(), &slot, counts.data()) == 0; ++slot) {
+    bpf_map_update_elem(get_map_descriptor("drop_counts"), &slot, counts.data(), BPF_ANY);
+  }
 }
 
 Result<> XdpProgram::initialize_syn_hash(uint64_t line_count) const {

@@ -23,25 +23,34 @@ inline constexpr std::array kBpfHooks = {BpfHook::kXdp, BpfHook::kTcIngress, Bpf
 class XdpProgram {
  public:
   // Requires the lock of config.pin_directory. Blocks.
-  static Result<std::unique_ptr<XdpProgram>> load(const XdpConfig& config,
+  static Result<std::unique_ptr<XdpProgram>> load(const XdpConfig& config, size_t slot_count,
                                                   size_t verified_set_count);
 
   int get_program_descriptor(BpfHook hook) const;
   int get_map_descriptor(const char* name) const;
 
   // Shared with the kernel.
-  std::span<XdpRule> get_rules() const { return {rules_.get(), kXdpSlotCount}; }
-  XdpVerifiedSet& get_verified_set(size_t index) const { return verified_sets_.get()[index]; }
+  XdpIndex& get_index() const { return *index_; }
+  std::span<XdpRule> get_rules() const { return {rules_.get(), slot_count_}; }
+  std::span<XdpRuleDetails> get_rule_details() const { return {rule_details_.get(), slot_count_}; }
+  std::span<XdpVerifiedSet> get_verified_sets() const {
+    return {verified_sets_.get(), verified_set_count_};
+  }
 
   Result<uint64_t> read_drop_count(uint32_t slot) const;
   Result<> reset_drop_count(uint32_t slot) const;
 
  private:
-  Result<> create_maps_and_programs(const XdpConfig& config, size_t verified_set_count);
+  Result<> create_maps_and_programs(const XdpConfig& config);
+  void copy_drop_counts(const std::filesystem::path& path) const;
   Result<> initialize_syn_hash(uint64_t line_count) const;
 
+  size_t slot_count_ = 0;
+  size_t verified_set_count_ = 0;
   std::shared_ptr<bpf_object> object_;
+  std::shared_ptr<XdpIndex> index_;
   std::shared_ptr<XdpRule> rules_;
+  std::shared_ptr<XdpRuleDetails> rule_details_;
   std::shared_ptr<XdpVerifiedSet> verified_sets_;
 };
 

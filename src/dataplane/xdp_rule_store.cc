@@ -91,7 +91,7 @@ Result<std::map<uint32_t, Rule>> read_pinned_rules(const std::filesystem::path& 
   for (const uint32_t slot : list_pin_numbers(directory, kRulePinPrefix)) {
     const std::filesystem::path path = get_rule_pin_path(directory, slot);
     BIFROST_ASSIGN(const std::string bytes, read_pinned_record(path));
-    if (Result<Rule> rule = decode_pinned_rule(bytes); rule && slot < kXdpSlotCount) {
+    if (Result<Rule> rule = decode_pinned_rule(bytes); rule && slot < kXdpMaxSlotCount) {
       rules.emplace(slot, std::move(*rule));
     } else {
       spdlog::warn("removing {}, which is not the record of a rule", path.native());

@@ -18,40 +18,36 @@ class XdpRuleTable {
     uint32_t slot = 0;
     uint32_t interface_index = 0;
     std::optional<uint32_t> verified_set_index;
+    uint64_t key_hash = 0;
+    int condition_count = 0;
   };
 
-  XdpRuleTable(const XdpProgram& program, size_t verified_set_count);
+  explicit XdpRuleTable(const XdpProgram& program);
 
   const std::map<RuleMatch, Entry>& get_entries() const { return entries_; }
   // Returns the slot of the rule with this match, or else the free one that was used longest ago.
   Result<uint32_t> choose_slot(const RuleMatch& match) const;
 
   // Requires a slot that is free or is the match's own, and a rule that passes validate_xdp_rule().
+  // An existing rule must keep its `vlan_id`.
   Result<> set_rule(const Rule& rule, uint32_t slot, uint32_t interface_index, uint16_t vlan_id);
-  Result<> remove_rule(const RuleMatch& match);
+  void remove_rule(const RuleMatch& match);
 
  private:
-  struct TrieKey {
-    uint32_t interface_index = 0;
-    Direction direction = wire::DIRECTION_IN;
-    Prefix prefix;
-
-    bool contains(const TrieKey& other) const {
-      return interface_index == other.interface_index && direction == other.direction &&
-             prefix.contains(other.prefix);
-    }
-    XdpDestination encode() const;
-    auto operator<=>(const TrieKey&) const = default;
-  };
-
   Result<> write_verified_set(Entry& entry, const Rule& rule);
-  // Updates the trie and the chains of overlapping rules.
-  Result<> link_rules();
-  Result<> write_trie(const std::map<TrieKey, XdpChains>& chains);
+  void link_rule(Entry& entry, uint32_t interface_index);
+  void unlink_rule(const Entry& entry);
+  // Writes the links of a chain or of the list that has `tuple`, from the end. A packet on its way
+  // then misses no rule that stays.
+  void write_chain(uint32_t chain_index);
+  void write_tuple_list(uint32_t tuple);
+  void write_filter_word(uint64_t key_hash);
 
   const XdpProgram& program_;
   std::map<RuleMatch, Entry> entries_;
-  std::map<TrieKey, XdpChains> chains_;  // The content of the trie.
+  // By chain index, each in the order of evaluation.
+  std::map<uint32_t, std::vector<const Entry*>> chains_;
+  std::map<uint32_t, size_t> tuple_rule_counts_;  // Of the tuples in use.
   // Reused last, because a core may still be reading what was just freed.
   std::deque<uint32_t> free_slots_;
   std::deque<uint32_t> free_set_indexes_;

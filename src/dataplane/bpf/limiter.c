@@ -1,5 +1,8 @@
 // Applies the enforcer's rules to packets, in the driver (XDP) or as a tc filter. A packet must
 // pass every rule that it matches. Each rule carries its own expiry, which is all that P3 needs.
+//
+// With return thunks, a call costs as much as parsing a packet. The common paths therefore call
+// neither a function nor a helper that the verifier cannot inline. See journal/xdp.md.
 #include <linux/pkt_cls.h>
 
 #include "layout.h"
@@ -12,6 +15,9 @@ enum {
   kSynStampShift = 26,  // A timestamp counts units of 67 ms and wraps after 9 years.
   kMinRetransmissionAge = 8,
   kMaxRetransmissionAge = 48,
+  kInlineTupleCount = 32,
+  kInlineLinkCount = 3,
+  kStepsPerRound = 128,  // The verifier accepts two short loops, but not one long one.
 };
 
 #define DEFINE_MAP(name, map_type, key_type, value_type, entry_count, flags) \
@@ -23,14 +29,40 @@ enum {
     __uint(map_flags, flags);                                                \
   } name SEC(".maps") /* NOLINT(bugprone-macro-parentheses) */
 
-// The enforcer sizes `verified_sets` and `syn_lines`. BPF_F_MMAPABLE also aligns the elements.
-DEFINE_MAP(destinations, BPF_MAP_TYPE_LPM_TRIE, struct XdpDestination, struct XdpChains,
-           2 * kXdpSlotCount, BPF_F_NO_PREALLOC);
-DEFINE_MAP(rules, BPF_MAP_TYPE_ARRAY, __u32, struct XdpRule, kXdpSlotCount, BPF_F_MMAPABLE);
+// The enforcer sizes the arrays. BPF_F_MMAPABLE also aligns the elements.
+DEFINE_MAP(rules, BPF_MAP_TYPE_ARRAY, __u32, struct XdpRule, 1, BPF_F_MMAPABLE);
+DEFINE_MAP(rule_details, BPF_MAP_TYPE_ARRAY, __u32, struct XdpRuleDetails, 1, BPF_F_MMAPABLE);
+DEFINE_MAP(credits, BPF_MAP_TYPE_PERCPU_ARRAY, __u32, struct XdpCredits, 1, 0);
+DEFINE_MAP(drop_counts, BPF_MAP_TYPE_PERCPU_ARRAY, __u32, __u64, 1, 0);
 DEFINE_MAP(verified_sets, BPF_MAP_TYPE_ARRAY, __u32, struct XdpVerifiedSet, 1, BPF_F_MMAPABLE);
-DEFINE_MAP(syn_lines, BPF_MAP_TYPE_ARRAY, __u32, union XdpSynLine, 1, BPF_F_MMAPABLE);
 DEFINE_MAP(syn_hash, BPF_MAP_TYPE_ARRAY, __u32, struct XdpSynHash, 1, 0);
-DEFINE_MAP(drop_counts, BPF_MAP_TYPE_PERCPU_ARRAY, __u32, __u64, kXdpSlotCount, 0);
+DEFINE_MAP(syn_lines, BPF_MAP_TYPE_ARRAY, __u32, union XdpSynLine, 1, BPF_F_MMAPABLE);
+struct XdpIndex rule_index;  // The whole map ".bss".
+
+// A packet, and its position in the index.
+struct Search {
+  struct Packet packet;
+  __u64 address[2];  // Masked by `tuple`.
+  __u32 interface_index;
+  __u32 tuple, next_tuple;
+  __u32 link;
+};
+
+// At most one timer tick old, which is 10 ms or less. The verifier inlines bpf_jiffies64().
+static __always_inline __u64 get_time_ns(void) {
+  const __u64 tick_number = bpf_jiffies64();
+  __u64 now_ns = READ_ONCE(rule_index.clock_ns);
+  if (READ_ONCE(rule_index.clock_sum) - now_ns == tick_number) return now_ns;
+  now_ns = bpf_ktime_get_ns();
+  rule_index.clock_ns = now_ns;
+  rule_index.clock_sum = now_ns + tick_number;
+  return now_ns;
+}
+
+static __always_inline bool may_contain_hash(const struct XdpFilter* filter, __u64 hash) {
+  const __u64 mask = get_xdp_filter_mask(hash);
+  return (READ_ONCE(filter->words[get_xdp_filter_index(hash)]) & mask) == mask;
+}
 
 static __always_inline bool matches_value(const struct XdpMaskedValue* masked, const __u64* words) {
   return (((words[0] & masked->mask[0]) ^ masked->value[0]) |
@@ -45,7 +77,7 @@ static __always_inline bool contains_source(const struct XdpPrefixList* list,
   return false;
 }
 
-__noinline int matches_sources(const struct XdpRule* rule, const struct Packet* packet) {
+__noinline int matches_sources(const struct XdpRuleDetails* rule, const struct Packet* packet) {
   return rule && packet && (rule->sources.count == 0 || contains_source(&rule->sources, packet)) &&
          !contains_source(&rule->excluded_sources, packet);
 }
@@ -59,13 +91,13 @@ __noinline int contains_number(const struct XdpRangeList* list, __u32 number) {
 }
 
 // The target is little-endian.
-__noinline int matches_ranges(const struct XdpRule* rule, const struct Packet* packet) {
+__noinline int matches_ranges(const struct XdpRuleDetails* rule, const struct Packet* packet) {
   return rule && packet && contains_number(&rule->protocols, packet->protocol) &&
          contains_number(&rule->source_ports, bpf_ntohs((__u16)packet->header[0])) &&
          contains_number(&rule->destination_ports, bpf_ntohs((__u16)(packet->header[0] >> 16)));
 }
 
-__noinline int matches_source_mac(const struct XdpRule* rule, __u64 mac) {
+__noinline int matches_source_mac(const struct XdpRuleDetails* rule, __u64 mac) {
   if (!rule) return false;
   const __u32 count = READ_ONCE(rule->source_mac_count);
   for (__u32 index = 0; index < kXdpMaxSourceMacCount && index < count; ++index) {
@@ -74,41 +106,75 @@ __noinline int matches_source_mac(const struct XdpRule* rule, __u64 mac) {
   return count == 0;
 }
 
-static __always_inline bool matches_rule(const struct XdpRule* rule, const struct Packet* packet) {
-  const struct XdpMatch* match = &rule->match;
-  return (packet->protocol & match->protocol_mask) == match->protocol &&
-         packet->header_size >= match->min_header_size &&
-         matches_value(&match->header, packet->header) && packet->length >= match->min_length &&
-         packet->length <= match->max_length && packet->ttl >= match->min_ttl &&
-         packet->ttl <= match->max_ttl &&
-         !(packet->is_fragment ? match->excludes_fragments : match->requires_fragment) &&
-         (match->vlan_id == 0 || match->vlan_id == packet->vlan_id) &&
-         (!match->has_source_conditions || matches_sources(rule, packet)) &&
-         (!match->has_range_conditions || matches_ranges(rule, packet)) &&
+static __always_inline bool matches_details(__u32 slot, const struct Packet* packet) {
+  const struct XdpRuleDetails* rule = bpf_map_lookup_elem(&rule_details, &slot);
+  return rule && packet->ttl >= rule->min_ttl && packet->ttl <= rule->max_ttl &&
+         (rule->vlan_id == 0 || rule->vlan_id == packet->vlan_id) &&
+         (!rule->has_source_conditions || matches_sources(rule, packet)) &&
+         (!rule->has_range_conditions || matches_ranges(rule, packet)) &&
          (rule->source_mac_count == 0 || matches_source_mac(rule, packet->source_mac));
 }
 
-// Concurrent cores can each overdraw one packet, which the following packets repay.
-static __always_inline bool take_ticks(struct XdpBucket* bucket, __u64 tick_count, __u64 now_ns) {
-  const __u64 now_tick = now_ns << kXdpTickShift;
-  const __u64 next_tick = READ_ONCE(bucket->next_tick);
-  if (next_tick > now_tick + bucket->burst_ticks) return false;
-  if (next_tick < now_tick) __sync_val_compare_and_swap(&bucket->next_tick, next_tick, now_tick);
-  __sync_fetch_and_add(&bucket->next_tick, tick_count);
-  return true;
+static __always_inline bool matches_key(const struct XdpRule* rule, const struct Search* search) {
+  return ((rule->address[0] ^ search->address[0]) | (rule->address[1] ^ search->address[1]) |
+          (rule->interface_index ^ search->interface_index) | (rule->tuple ^ search->tuple)) == 0;
 }
 
-static __always_inline bool take_token(struct XdpBucket* bucket, __u64 now_ns) {
-  return take_ticks(bucket, bucket->ticks_per_packet, now_ns);
+// The target is little-endian.
+static __always_inline bool matches_packet(const struct XdpRule* rule, __u32 slot, __u32 flags,
+                                           const struct Packet* packet) {
+  const __u64 fields = (__u32)packet->header[0] |
+                       (__u64)packet->protocol << 8 * kXdpProtocolOffset |
+                       packet->header[1] >> 8 * kXdpTcpFlagsOffset << 8 * kXdpTcpFlagsOffset;
+  return (fields & rule->field_mask) == rule->field_value &&
+         packet->header_size >= rule->min_header_size && packet->length >= rule->min_length &&
+         packet->length <= rule->max_length &&
+         !(flags & (packet->is_fragment ? kXdpExcludesFragments : kXdpRequiresFragment)) &&
+         (!(flags & kXdpHasDetailedConditions) || matches_details(slot, packet));
 }
 
-// A bucket without a rate passes every packet. Admission ignores the packet's size, so small
-// packets cannot starve large ones.
-static __always_inline bool take_bytes(struct XdpBucket* bucket, const struct Packet* packet,
-                                       __u64 now_ns) {
+// Charges `tick_count` to a bucket that is ready. Concurrent CPUs can each
+// overdraw one packet and one batch, which the following packets repay.
+static __always_inline void charge_bucket(const struct XdpBucket* bucket, __s64* ready_tick,
+                                          __u64* credit, __u64 tick_count, __s64 now_tick) {
+  const __u64 batch_ticks = bucket->batch_ticks;
+  if (batch_ticks != 0) {
+    if (*credit >= tick_count) {
+      *credit -= tick_count;
+      return;
+    }
+    tick_count += batch_ticks - *credit;
+    *credit = batch_ticks;
+  }
+  const __s64 previous_tick = READ_ONCE(*ready_tick);
+  const __s64 min_tick = now_tick - bucket->burst_ticks;
+  if (previous_tick < min_tick) __sync_val_compare_and_swap(ready_tick, previous_tick, min_tick);
+  __sync_fetch_and_add(ready_tick, tick_count);
+}
+
+// Takes a token from the bucket `index`. The general and the path MTU bucket are followed by one
+// for bytes, which passes every packet if it has no rate. Admission ignores the packet's size, so
+// small packets cannot starve large ones.
+static __always_inline bool take_token(struct XdpRule* rule, __u32 slot, enum XdpBucketIndex index,
+                                       const struct Packet* packet, __s64 now_tick) {
+  if (index == kXdpGeneralBucket && READ_ONCE(rule->general_ready_tick) > now_tick) return false;
+  struct XdpRuleDetails* details = bpf_map_lookup_elem(&rule_details, &slot);
+  if (!details) return false;
+  struct XdpBucket* bucket = &details->buckets[index];
+  if (index != kXdpGeneralBucket && READ_ONCE(bucket->ready_tick) > now_tick) return false;
+  struct XdpCredits* credit = bpf_map_lookup_elem(&credits, &slot);
+  if (!credit) return false;
+  charge_bucket(bucket,
+                index == kXdpGeneralBucket ? &rule->general_ready_tick : &bucket->ready_tick,
+                &credit->ticks[index], bucket->ticks_per_packet, now_tick);
+  if (index != kXdpGeneralBucket && index != kXdpPathMtuBucket) return true;
+  ++bucket;
   const __u64 ticks_per_unit = bucket->ticks_per_packet;
-  return ticks_per_unit == 0 ||
-         take_ticks(bucket, ticks_per_unit * packet->total_size >> kXdpByteShift, now_ns);
+  if (ticks_per_unit == 0) return true;
+  if (READ_ONCE(bucket->ready_tick) > now_tick) return false;
+  charge_bucket(bucket, &bucket->ready_tick, &credit->ticks[index + 1],
+                ticks_per_unit * packet->total_size >> kXdpByteShift, now_tick);
+  return true;
 }
 
 static __always_inline __u64 hash_word(const __u64* keys, __u64 word) {
@@ -199,8 +265,8 @@ static __always_inline bool is_verified(const struct XdpRule* rule, const struct
   const struct XdpVerifiedSet* set = bpf_map_lookup_elem(&verified_sets, &set_index);
   if (!set) return false;
   const __u64 network = bpf_be64_to_cpu(packet->source[0]) >> (packet->is_ipv6 ? 16 : 40);
-  const __u32 bit_index = get_xdp_bitmap_index(network);
-  return (set->bitmap[bit_index / 64] >> (bit_index % 64) & 1) && contains_network(set, network);
+  return may_contain_hash(&set->filter, hash_xdp_network(network)) &&
+         contains_network(set, network);
 }
 
 // ICMP type 3 with code 4, or ICMPv6 type 2. The target is little-endian.
@@ -217,63 +283,118 @@ static __always_inline bool is_neighbor_discovery(const struct Packet* packet) {
          (type == 135 || type == 136);
 }
 
-static __always_inline bool admit_packet(struct XdpRule* rule, __u32 slot, struct Packet* packet,
-                                         __u64 now_ns) {
-  if (rule->verified.ticks_per_packet != 0 && is_path_mtu_error(packet)) {
-    return take_token(&rule->verified, now_ns) && take_bytes(&rule->path_mtu_bytes, packet, now_ns);
+static __always_inline bool admit_packet(struct XdpRule* rule, __u32 slot, __u32 flags,
+                                         struct Packet* packet, __u64 now_ns) {
+  const __s64 now_tick = now_ns << kXdpTickShift;
+  if ((flags & kXdpHasPathMtuLimit) && is_path_mtu_error(packet)) {
+    return take_token(rule, slot, kXdpPathMtuBucket, packet, now_tick);
   }
-  // A later rule has not seen the SYN that an earlier one dropped, so the result carries over.
-  const bool has_retransmitted_class = rule->retransmitted.ticks_per_packet != 0;
-  if (has_retransmitted_class && record_syn(slot, packet, now_ns)) packet->is_retransmission = true;
-  return (has_retransmitted_class && packet->is_retransmission &&
-          take_token(&rule->retransmitted, now_ns)) ||
-         (rule->verified.ticks_per_packet != 0 && is_verified(rule, packet) &&
-          take_token(&rule->verified, now_ns)) ||
-         (take_token(&rule->general, now_ns) && take_bytes(&rule->general_bytes, packet, now_ns));
+  if (flags & kXdpHasRetransmittedClass) {
+    // A later rule has not seen the SYN that an earlier one dropped, so the result carries over.
+    if (record_syn(slot, packet, now_ns)) packet->is_retransmission = true;
+    if (packet->is_retransmission &&
+        take_token(rule, slot, kXdpRetransmittedBucket, packet, now_tick)) {
+      return true;
+    }
+  }
+  return ((flags & kXdpHasVerifiedClass) && is_verified(rule, packet) &&
+          take_token(rule, slot, kXdpVerifiedBucket, packet, now_tick)) ||
+         take_token(rule, slot, kXdpGeneralBucket, packet, now_tick);
 }
 
-// Returns -1 to drop the packet, or else the slot of the next rule.
-__noinline int apply_rule(__u32 slot, struct Packet* packet) {
-  struct XdpRule* rule = bpf_map_lookup_elem(&rules, &slot);
-  if (!rule || !packet) return kXdpNoSlot;
-  const int next_slot = READ_ONCE(rule->next_slot);
-  if (!matches_rule(rule, packet)) return next_slot;
-  // The time of the last timer tick, which is at most 10 ms old and far cheaper than the exact one.
-  const __u64 now_ns = bpf_ktime_get_coarse_ns();
-  if (now_ns >= READ_ONCE(rule->expiry_ns) || admit_packet(rule, slot, packet, now_ns))
-    return next_slot;
+// Requires that the rule has the search's key. Returns true to drop the packet.
+static __always_inline bool apply_rule(struct XdpRule* rule, __u32 slot, struct Packet* packet) {
+  const __u32 flags = READ_ONCE(rule->flags);
+  if (!matches_packet(rule, slot, flags, packet)) return false;
+  const __u64 now_ns = get_time_ns();
+  if (now_ns >= READ_ONCE(rule->expiry_ns) || admit_packet(rule, slot, flags, packet, now_ns))
+    return false;
   __u64* drop_count = bpf_map_lookup_elem(&drop_counts, &slot);
   if (drop_count) ++*drop_count;
-  return rule->match.is_count_only ? next_slot : -1;
+  return !(flags & kXdpIsCountOnly);
 }
 
-__noinline int apply_chain(int slot, struct Packet* packet) {
-  for (int count = 0; count < kXdpSlotCount && (__u32)slot < kXdpSlotCount; ++count) {
-    slot = apply_rule(slot, packet);
+// Moves to the start of the packet's chain in the next tuple.
+static __always_inline void enter_next_tuple(struct Search* search) {
+  search->tuple = search->next_tuple % kXdpTupleArraySize;
+  const struct XdpTuple* tuple = &rule_index.tuples[search->tuple];
+  const struct Packet* packet = &search->packet;
+  search->next_tuple = READ_ONCE(tuple->next_tuple);
+  // Selects without a branch, whose paths the verifier would multiply.
+  const __u64 source_mask = -(__u64)tuple->uses_source;
+  for (int index = 0; index < 2; ++index) {
+    const __u64 difference = (packet->source[index] ^ packet->destination[index]) & source_mask;
+    search->address[index] = (packet->destination[index] ^ difference) & tuple->mask[index];
   }
-  return slot;
+  const __u64 hash =
+      hash_xdp_key(rule_index.hash_keys, search->address, search->interface_index, search->tuple);
+  search->link = may_contain_hash(&rule_index.filter, hash)
+                     ? READ_ONCE(rule_index.chains[get_xdp_chain_index(hash)])
+                     : 0;
 }
+
+// Moves past the next rule of the chain. Returns that rule if it has the search's key.
+static __always_inline struct XdpRule* follow_link(struct Search* search, __u32* slot) {
+  *slot = search->link - 1;
+  struct XdpRule* rule = bpf_map_lookup_elem(&rules, slot);
+  search->link = rule ? READ_ONCE(rule->next_link) : 0;
+  return rule && matches_key(rule, search) ? rule : NULL;
+}
+
+enum Outcome { kPass, kDrop, kContinue };
+
+__noinline int continue_search(struct Search* search) {
+  if (!search) return kPass;
+  if (search->link == 0 && search->next_tuple != 0) enter_next_tuple(search);
+  __u32 slot;
+  struct XdpRule* rule = follow_link(search, &slot);
+  if (rule && apply_rule(rule, slot, &search->packet)) return kDrop;
+  return (search->link | search->next_tuple) == 0 ? kPass : kContinue;
+}
+
+__noinline int run_search_round(struct Search* search) {
+  int outcome = kContinue;
+  for (int count = 0; count < kStepsPerRound && outcome == kContinue; ++count) {
+    outcome = continue_search(search);
+  }
+  return outcome;
+}
+
+_Static_assert(kStepsPerRound* kStepsPerRound > kXdpMaxSlotCount + kXdpMaxTupleListLength,
+               "the rounds cover every rule and tuple");
 
 static __always_inline bool should_drop(const struct Frame* frame, __u32 interface_index,
                                         bool is_outbound, __u16 vlan_id) {
-  struct Packet packet = {.vlan_id = vlan_id};
-  if (!parse_network_layer(frame, &packet)) return false;
-  const struct XdpDestination key = {
-      .prefix_bit_count = 8 * (sizeof(key) - sizeof(key.prefix_bit_count)),
-      .interface_index = interface_index,
-      .is_outbound = is_outbound,
-      .is_ipv6 = packet.is_ipv6,
-      .address = {packet.destination[0], packet.destination[1]}};
-  const struct XdpChains* chains = bpf_map_lookup_elem(&destinations, &key);
-  if (!chains || !parse_upper_layer(frame, &packet)) return false;
-  if (is_outbound && is_neighbor_discovery(&packet)) return false;
+  const __u32 ipv4_tuple = READ_ONCE(rule_index.first_tuples[is_outbound][0]);
+  const __u32 ipv6_tuple = READ_ONCE(rule_index.first_tuples[is_outbound][1]);
+  if ((ipv4_tuple | ipv6_tuple) == 0) return false;
+  struct Search search = {.packet = {.vlan_id = vlan_id}, .interface_index = interface_index};
+  struct Packet* packet = &search.packet;
+  if (!parse_network_layer(frame, packet)) return false;
+  search.next_tuple = packet->is_ipv6 ? ipv6_tuple : ipv4_tuple;
+  for (int count = 0; count < kInlineTupleCount && search.link == 0; ++count) {
+    if (search.next_tuple == 0) return false;
+    enter_next_tuple(&search);
+  }
+  if (!parse_upper_layer(frame, packet)) return false;
+  if (is_outbound && is_neighbor_discovery(packet)) return false;
   __u64 buffer;
   const __u16* mac = (const __u16*)get_bytes(frame, ETH_ALEN, &buffer, ETH_ALEN);
   // The target is little-endian.
-  if (mac) packet.source_mac = mac[0] | (__u64)mac[1] << 16 | (__u64)mac[2] << 32;
-  const int narrowed_slot = chains->first_narrowed_slot, plain_slot = chains->first_plain_slot;
-  return (narrowed_slot != kXdpNoSlot && apply_chain(narrowed_slot, &packet) < 0) ||
-         apply_chain(plain_slot, &packet) < 0;
+  if (mac) packet->source_mac = mac[0] | (__u64)mac[1] << 16 | (__u64)mac[2] << 32;
+
+  // The first rule with the packet's key decides most floods.
+  __u32 slot;
+  struct XdpRule* rule = NULL;
+  for (int count = 0; count < kInlineLinkCount && !rule && search.link != 0; ++count) {
+    rule = follow_link(&search, &slot);
+  }
+  if (rule && apply_rule(rule, slot, packet)) return true;
+  int outcome = (search.link | search.next_tuple) == 0 ? kPass : kContinue;
+  for (int count = 0; count < kStepsPerRound && outcome == kContinue; ++count) {
+    outcome = run_search_round(&search);
+  }
+  return outcome == kDrop;
 }
 
 SEC("xdp.frags")

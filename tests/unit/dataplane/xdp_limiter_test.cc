@@ -211,6 +211,27 @@ TEST_F(XdpLimiterTest, RestartAppliesChangedSettings) {
   EXPECT_THAT(get_refusal(rule), HasSubstr("no interface for link other"));
 }
 
+TEST_F(XdpLimiterTest, ChangedMaxRulesKeepsRulesAndCounters) {
+  restart_limiter();
+  Rule rule = make_strict_rule();
+  ASSERT_EQ(get_refusal(rule), "");
+  ASSERT_EQ(count_delivered(), 5);
+  config_.max_rules = 1100;
+  restart_limiter();
+  EXPECT_EQ(list_rules().at(0).dropped_packet_count, 15);
+  for (uint16_t port = 1; port < config_.max_rules; ++port) {
+    rule.match.filter.destination_port = 1000 + port;
+    ASSERT_EQ(get_refusal(rule), "");
+  }
+  config_.max_rules = 200;
+  restart_limiter();
+  EXPECT_EQ(list_rules().size(), 1100);
+  PacketSpec last = make_syn();
+  last.destination_port = *rule.match.filter.destination_port;
+  EXPECT_EQ(count_delivered("edge-peer", last), 5);
+  EXPECT_EQ(list_rules().back().dropped_packet_count, 15);
+}
+
 TEST_F(XdpLimiterTest, VlanLinkSparesTheTrunksOtherVlans) {
   config_.links[{"edge"}].vlan_id = 7;
   restart_limiter();

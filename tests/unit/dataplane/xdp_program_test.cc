@@ -21,10 +21,10 @@ class XdpProgramTest : public XdpFixture {
     XdpFixture::SetUp();
     if (IsSkipped()) return;
     ASSERT_TRUE(lock_pin_directory(config_.pin_directory));
-    auto program = XdpProgram::load(config_, 4);
+    auto program = XdpProgram::load(config_, kXdpMaxSlotCount, 4);
     ASSERT_TRUE(program) << program.error().message;
     program_ = std::move(*program);
-    table_.emplace(*program_, 4);
+    table_.emplace(*program_);
   }
 
   void set_rule(const Rule& rule) {
@@ -160,7 +160,7 @@ TEST_F(XdpProgramTest, LimitsExactlyThePacketsThatAProbeCounts) {
       filter.pattern.tcp_flags = get_vector_definition(filter.vector, false).tcp_flags_value | 0x40;
     }
     if (!table_->get_entries().empty()) {
-      RC_ASSERT(table_->remove_rule(RuleMatch(table_->get_entries().begin()->first)).has_value());
+      table_->remove_rule(RuleMatch(table_->get_entries().begin()->first));
     }
     set_rule(rule);
     const BpfHook hook = rule.match.direction == wire::DIRECTION_OUT
@@ -230,7 +230,7 @@ TEST_F(XdpProgramTest, PacketMustPassEveryRuleThatContainsItsDestination) {
     if (*rc::gen::arbitrary<bool>()) rule.match.filter.destination_port = *rc::gen::element(80, 81);
     if (*rc::gen::arbitrary<bool>()) rule.rate = kMaxRuleRate;
     if (table_->get_entries().contains(rule.match)) {
-      RC_ASSERT(table_->remove_rule(rule.match).has_value());
+      table_->remove_rule(rule.match);
     } else {
       set_rule(rule);
     }
@@ -244,6 +244,108 @@ TEST_F(XdpProgramTest, PacketMustPassEveryRuleThatContainsItsDestination) {
       RC_ASSERT(run_frame(build_frame(spec), kMinBurstSize + 1) != is_limited);
     }
   }));
+}
+
+TEST_F(XdpProgramTest, EachOfTheMostRulesLimitsOnlyItsPrefix) {
+  // The prefixes have 33 lengths, and many share a chain.
+  const auto get_prefix = [](size_t index) {
+    IpAddress address = *parse_address("2001:db8::");
+    store_big_u32(&address.bytes[4], index);
+    return make_prefix(address, 128 - 2 * static_cast<int>(index % 33));
+  };
+  const auto is_limited = [&](size_t index) {
+    const IpAddress address = get_prefix(index).address;
+    return !run_frame(build_frame({address, address}), kMinBurstSize + 1);
+  };
+  Rule rule = make_strict_rule();
+  for (size_t index = 0; index < kMaxXdpRuleCount; ++index) {
+    rule.match.filter.destination = get_prefix(index);
+    set_rule(rule);
+  }
+  for (size_t index = 0; index < 2 * kMaxXdpRuleCount; ++index)
+    ASSERT_EQ(is_limited(index), index < kMaxXdpRuleCount) << index;
+  for (size_t index = 0; index < kMaxXdpRuleCount; index += 3) {
+    rule.match.filter.destination = get_prefix(index);
+    ASSERT_EQ(get_drop_count(rule), 1);
+    table_->remove_rule(rule.match);
+  }
+  for (size_t index = 0; index < kMaxXdpRuleCount; ++index)
+    ASSERT_EQ(is_limited(index), index % 3 != 0) << index;
+}
+
+TEST_F(XdpProgramTest, PacketReachesTheLastOfTheMostRulesOfOneDestination) {
+  Rule rule = make_strict_rule();
+  set_rule(rule);
+  for (uint16_t port = 1; port < kMaxXdpRuleCount; ++port) {
+    rule.match.filter.destination_port = 1000 + port;
+    set_rule(rule);
+  }
+  EXPECT_EQ(count_passed_syns(make_syn(), 20), kMinBurstSize);
+}
+
+TEST_F(XdpProgramTest, ChangesOfOtherRulesLeakNoPacket) {
+  Rule kept = make_strict_rule("198.18.0.0/16");
+  set_rule(kept);
+  const std::string frame = build_frame(make_syn());
+  run_frame(frame, kMinBurstSize);
+  std::atomic<int> passed_count = 0;
+  std::jthread flood([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) passed_count += run_frame(frame) ? 1 : 0;
+  });
+  std::minstd_rand random;
+  for (const TimePoint end_time = get_time() + 500ms; get_time() < end_time;) {
+    Rule other = kept;
+    other.rate = kMaxRuleRate;
+    other.match.filter.destination = make_prefix(make_syn().destination, 14 + random() % 6);
+    other.match.filter.vector = random() % 2 == 0 ? wire::VECTOR_UDP : wire::VECTOR_ANY;
+    table_->get_entries().contains(other.match) ? table_->remove_rule(other.match)
+                                                : set_rule(other);
+    std::this_thread::sleep_for(1ms);  // A slot is reused after 10,000 changes.
+  }
+  flood = {};
+  EXPECT_EQ(passed_count, 0);
+  EXPECT_GT(get_drop_count(kept), 0);
+}
+
+TEST_F(XdpProgramTest, SourceKeyedRuleAppliesBesideTheDestinationsRules) {
+  for (const auto& [source, other_source, destination] :
+       {std::array{"192.0.2.1", "192.0.3.1", "198.18.0.1"},
+        {"2001:db8:1::1", "2001:db8:2::1", "2001:db8::1"}}) {
+    Rule wide = make_strict_rule(destination);
+    wide.match.filter.vector = wire::VECTOR_UDP;
+    wide.rate = kMaxRuleRate;
+    set_rule(wide);
+    Rule rule = make_strict_rule();
+    rule.match.filter = make_source_filter(get_source_network(*parse_address(source)), 80);
+    set_rule(rule);
+    PacketSpec request = make_syn(source, destination);
+    request.protocol = kProtocolUdp;
+    request.destination_port = 80;
+    EXPECT_EQ(count_passed_syns(request, 20), kMinBurstSize);
+    std::swap(request.source, request.destination);
+    EXPECT_EQ(count_passed_syns(request, 20), 20);
+    request.source = *parse_address(other_source);
+    EXPECT_EQ(count_passed_syns(request, 20), 20);
+  }
+}
+
+// At this rate, each core takes its tokens in batches.
+TEST_F(XdpProgramTest, BatchesOfSeveralCoresKeepAHighRate) {
+  constexpr double kRatePps = 20'000;
+  Rule rule = make_strict_rule();
+  rule.rate = {kRatePps};
+  set_rule(rule);
+  const std::string frame = build_frame(make_syn());
+  std::atomic<int> passed_count = 0;
+  const TimePoint start_time = get_time();
+  const auto send_until_dropped = [&] {
+    while (run_frame(frame) && get_time() < start_time + 10s) ++passed_count;
+  };
+  for (int round = 0; round < 20; ++round, std::this_thread::sleep_for(20ms)) {
+    const std::array threads = {std::jthread(send_until_dropped), std::jthread(send_until_dropped)};
+  }
+  EXPECT_GT(passed_count, kRatePps * 0.35);
+  EXPECT_LE(passed_count, kRatePps * (to_seconds(get_time() - start_time) + 0.05));
 }
 
 TEST_F(XdpProgramTest, VerifiedClientMayConnectInParallel) {
