@@ -34,23 +34,53 @@ void read_exporters(const TomlTable& flows, FlowConfig& config) {
     if (!is_new) table.reject_value("address", fmt::format("{} is listed twice", address));
     if (table.contains("sampling_rate"))
       exporter->second.sampling_rate = table.get_integer("sampling_rate", 1, UINT32_MAX);
+    exporter->second.default_ifindex =
+        table.get_optional("default_ifindex", parse_ifindex).value_or(0);
     for (const uint32_t ifindex : table.get_list("ignored_ifindexes", parse_ifindex))
       exporter->second.ignored_ifindexes.insert(ifindex);
   }
+}
+
+// An IPv6 wildcard also receives IPv4. Names are not resolved, and the kernel chooses port 0.
+bool has_common_port(const Endpoint& left, const Endpoint& right) {
+  const auto covers = [](const Endpoint& outer, const Endpoint& inner) {
+    const Result<IpAddress> address = parse_address(outer.host);
+    const Result<IpAddress> other = parse_address(inner.host);
+    if (!address) return outer.host == inner.host;
+    if (address->bytes != IpAddress().bytes) return other && *address == *other;
+    return address->is_ipv6 || (other && !other->is_ipv6);
+  };
+  return left.port != 0 && left.port == right.port && (covers(left, right) || covers(right, left));
+}
+
+// A manager also receives datagrams on the port of its own `listen`.
+void add_flow_port(const TomlTable& root, const TomlTable& table, std::string_view key,
+                   const Endpoint& endpoint, FlowConfig& config) {
+  if (std::ranges::count(config.listen, endpoint) > 0) return;
+  std::vector<Endpoint> others = config.listen;
+  others.push_back(root.get("listen", parse_endpoint));
+  for (const Endpoint& other : others) {
+    if (!has_common_port(endpoint, other)) continue;
+    table.reject_value(
+        key, fmt::format("flow export on {} would use the same UDP port as {}{}", endpoint, other,
+                         &other == &others.back() ? ", the manager's listen" : ""));
+  }
+  config.listen.push_back(endpoint);
 }
 
 }  // namespace
 
 FlowConfig read_flow_config(const TomlTable& root, std::vector<Link>& links) {
   const TomlTable flows = root.get_table("flows");
-  FlowConfig config{.listen = flows.get_list("listen", parse_endpoint)};
+  FlowConfig config;
+  for (const Endpoint& endpoint : flows.get_list("listen", parse_endpoint))
+    add_flow_port(root, flows, "listen", endpoint, config);
   if (flows.contains("listen") && config.listen.empty())
     flows.reject_value("listen", "expected at least one HOST:PORT");
   read_exporters(flows, config);
   if (root.contains("sflow")) {
     const TomlTable table = root.get_table("sflow");
-    const Endpoint endpoint = table.get("listen", parse_endpoint);
-    if (std::ranges::count(config.listen, endpoint) == 0) config.listen.push_back(endpoint);
+    add_flow_port(root, table, "listen", table.get("listen", parse_endpoint), config);
     config.agents = table.get_list("agents", parse_prefix);
     if (config.agents.empty())
       table.reject_value("agents", "list the addresses or prefixes from which sFlow is accepted");
@@ -72,7 +102,8 @@ FlowConfig read_flow_config(const TomlTable& root, std::vector<Link>& links) {
     if (++sampled_count > kMaxSampledLinkCountPerMember)
       table.reject_value("exporter", fmt::format("at most {} links may have an exporter",
                                                  kMaxSampledLinkCountPerMember));
-    if (config.listen.empty()) config.listen = {{"0.0.0.0", kDefaultFlowPort}};
+    if (config.listen.empty())
+      add_flow_port(root, table, "exporter", {"0.0.0.0", kDefaultFlowPort}, config);
     link.is_sampled = true;
     add_link_interfaces(table, link.id, config);
   }

@@ -34,6 +34,14 @@ Result<Endpoint> parse_router_address(std::string_view text) {
   return address ? Endpoint{to_string(*address), kBgpPort} : parse_endpoint(text);
 }
 
+Result<IpAddress> parse_next_hop(std::string_view text) {
+  BIFROST_ASSIGN(const IpAddress address, parse_address(text));
+  // IPv4 has only multicast, reserved and broadcast addresses from 224.0.0.0.
+  if (address.bytes == IpAddress().bytes || address.bytes[0] >= (address.is_ipv6 ? 0xff : 224))
+    return make_input_error("{} is no unicast address", address);
+  return address;
+}
+
 Result<std::string> read_bgp_password(const std::filesystem::path& path) {
   BIFROST_ASSIGN(const std::string content, read_file(path, kMaxPasswordFileBytes));
   const std::string_view password = trim_file_text(content);
@@ -117,7 +125,7 @@ FlowSpecRedirect read_redirect(const TomlTable& entry) {
   }
   if (const auto target = entry.get_optional("route_target", parse_route_target))
     redirect.ipv4_action = redirect.ipv6_action = encode_vrf_redirect(*target);
-  for (const IpAddress& next_hop : entry.get_list("next_hops", parse_address)) {
+  for (const IpAddress& next_hop : entry.get_list("next_hops", parse_next_hop)) {
     auto& action = next_hop.is_ipv6 ? redirect.ipv6_action : redirect.ipv4_action;
     if (std::exchange(action, encode_next_hop_redirect(next_hop)))
       entry.reject_value("next_hops", "at most one address of each family is allowed");
@@ -127,20 +135,31 @@ FlowSpecRedirect read_redirect(const TomlTable& entry) {
   return redirect;
 }
 
-// A reflector passes a route to all of its clients, which select theirs by its communities.
-void check_reflected_scopes(const TomlTable& entry, const FlowSpecRouter& router,
-                            const FlowSpecConfig& config) {
+bool has_other_community(const BgpCommunities& own, const BgpCommunities& others) {
+  return !std::ranges::includes(others.standard, own.standard) ||
+         !std::ranges::includes(others.extended, own.extended) ||
+         !std::ranges::includes(others.large, own.large);
+}
+
+// A router that gets several scopes selects their routes by an interface set or a community. Scopes
+// can share a route, which then has all of their communities, so each needs one of its own.
+void check_distinct_scopes(const TomlTable& entry, const FlowSpecRouter& router,
+                           const FlowSpecConfig& config) {
   const size_t count =
       router.scope_names.empty() ? config.scopes.size() : router.scope_names.size();
   for (const auto& [name, scope] : config.scopes) {
-    if (count > 1 && router.has_scope(name) && !scope.interface_set &&
-        scope.communities == BgpCommunities{}) {
-      entry.reject_value("reflector",
-                         fmt::format("the reflector's clients cannot recognize scope {}; give it "
-                                     "route_targets, communities, large_communities or an "
-                                     "interface_set",
-                                     name));
+    if (count == 1 || !router.has_scope(name) || scope.interface_set) continue;
+    BgpCommunities others = config.communities;
+    for (const auto& [other_name, other] : config.scopes) {
+      if (other_name != name && router.has_scope(other_name)) others += other.communities;
     }
+    if (has_other_community(scope.communities, others)) continue;
+    entry.reject_value(
+        "address",
+        fmt::format("this router or its clients cannot recognize scope {} among the others; give "
+                    "the scope an interface_set, or a value in route_targets, communities or "
+                    "large_communities that no other route has, or give the router one scope",
+                    name));
   }
 }
 
@@ -156,10 +175,10 @@ FlowSpecRouter read_router(const TomlTable& entry, Asn member_asn, const FlowSpe
   if (entry.get_bool("reflector", false)) {
     router.client_retention =
         std::chrono::seconds(entry.get_integer("client_retention_s", 1, UINT16_MAX));
-    check_reflected_scopes(entry, router, config);
   } else if (entry.get_integer("client_retention_s", 1, UINT16_MAX, 0) != 0) {
     entry.reject_value("client_retention_s", "is valid only with reflector = true");
   }
+  check_distinct_scopes(entry, router, config);
   return router;
 }
 

@@ -122,6 +122,7 @@ std::string_view FlowReceiver::add_record(const IpAddress& address, Exporter& ex
   }
   const ExporterConfig& config = exporter.config;
   if (record.sampling_rate == 0) record.sampling_rate = config.sampling_rate;
+  if (record.input_ifindex == 0) record.input_ifindex = config.default_ifindex;
   if (record.sampling_rate > kMaxUsefulSamplingRate) {
     record_warning("flow_sampling_rate",
                    fmt::format("flow exporter {} samples 1 in {} packets, too few to trace a "
@@ -172,7 +173,8 @@ void FlowReceiver::check_exporters() {
       "flow_silent",
       fmt::format(
           "flow exporter {} has sent nothing usable for {} s, so the rates of its links are "
-          "unknown; records need an input interface, and those of NetFlow and IPFIX also a "
+          "unknown; records need an input interface or a configured default_ifindex, and those of "
+          "NetFlow and IPFIX also a "
           "template and an announced or configured sampling_rate (1 if the router does not sample)",
           fmt::join(addresses, ", "), kSilenceTimeout / 1s));
 }

@@ -14,7 +14,8 @@ namespace bifrost {
 struct ExporterConfig {
   std::map<uint32_t, LinkId> links;  // By ifIndex.
   std::set<uint32_t> ignored_ifindexes;
-  uint32_t sampling_rate = 0;  // Applies while the exporter has announced none.
+  uint32_t sampling_rate = 0;    // Applies while the exporter has announced none.
+  uint32_t default_ifindex = 0;  // For the records without an input interface.
 };
 
 struct FlowConfig {

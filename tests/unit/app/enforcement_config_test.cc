@@ -97,7 +97,8 @@ TEST(EnforcerConfigTest, RejectsScopesAndReflectorsThatWouldBreakAPromise) {
   const std::string reflector = ", reflector = true, client_retention_s = 48";
   const std::string plain_scopes = format_scopes("", ", links = 'y'");
   EXPECT_EQ(get_flowspec_error(reflector, ""), "");
-  EXPECT_EQ(get_flowspec_error("", plain_scopes), "");
+  EXPECT_EQ(get_flowspec_error(", scopes = 'a'}, {address = '::2', scopes = 'b'", plain_scopes),
+            "");
   EXPECT_EQ(get_flowspec_error(reflector, format_scopes(", communities = '1:1'",
                                                         ", links = 'y', route_targets = '1:2'")),
             "");
@@ -106,6 +107,20 @@ TEST(EnforcerConfigTest, RejectsScopesAndReflectorsThatWouldBreakAPromise) {
            {", client_retention_s = 9", "", "only with reflector"},
            {", reflector = true, client_retention_s = 90", "", "by 42 s in all"},
            {reflector, plain_scopes, "cannot recognize scope a"},
+           {"", plain_scopes, "cannot recognize scope a"},
+           {reflector, format_scopes(", communities = '1:1'", ", links = 'y', communities = '1:1'"),
+            "cannot recognize scope a"},
+           {reflector,
+            format_scopes(", route_targets = ['1:1', '1:2']",
+                          ", links = 'y', route_targets = '1:2'"),
+            "cannot recognize scope b"},
+           {reflector,
+            format_scopes(", communities = '1:1'", ", links = 'y', communities = '1:2'") +
+                "\ncommunities = '1:2'",
+            "cannot recognize scope b"},
+           {"", "redirects = [{link = 's', next_hops = '0.0.0.0'}]", "0.0.0.0 is no unicast"},
+           {"", "redirects = [{link = 's', next_hops = '::'}]", ":: is no unicast"},
+           {"", "redirects = [{link = 's', next_hops = '224.0.0.1'}]", "is no unicast"},
            {", scopes = 'a'", plain_scopes, "no router has the scope b"},
            {", scopes = 'c'", plain_scopes, "has no scope c"},
            {"", format_scopes("", ", links = 'x'"), "link x is in two scopes"},

@@ -76,6 +76,24 @@ TEST(ManagerConfigTest, MapsAnExportersInterfacesToLinks) {
               HasSubstr("a probe or an exporter"));
 }
 
+TEST(ManagerConfigTest, RejectsFlowPortsThatCannotAllBeBound) {
+  const auto get_flow_error = [](const std::string& endpoints) {
+    return get_error_message(fmt::format("[flows]\nlisten = [{}]\n", endpoints));
+  };
+  EXPECT_EQ(get_flow_error("'127.0.0.1:6343', '127.0.0.2:6343', '0.0.0.0:2055', '[::1]:2055'"), "");
+  EXPECT_EQ(get_flow_error("'127.0.0.2:7400'"), "");
+  for (const char* endpoints : {"'0.0.0.0:6343', '127.0.0.1:6343'", "'0.0.0.0:6343', '[::]:6343'",
+                                "'[::1]:6343', '[0::1]:6343'", "'0.0.0.0:7400'"}) {
+    EXPECT_THAT(get_flow_error(endpoints),
+                AllOf(HasSubstr("manager.toml:26"), HasSubstr("the same UDP port")));
+  }
+  const std::string sflow = "[sflow]\nagents = '192.0.2.1'\nlisten = ";
+  EXPECT_EQ(get_error_message("[flows]\nlisten = '0.0.0.0:6343'\n" + sflow + "'0.0.0.0:6343'"), "");
+  EXPECT_THAT(get_error_message("[flows]\nlisten = '0.0.0.0:6343'\n" + sflow + "'127.0.0.1:6343'"),
+              HasSubstr("the same UDP port"));
+  EXPECT_THAT(get_error_message(sflow + "'127.0.0.1:7400'"), HasSubstr("the same UDP port"));
+}
+
 TEST(ManagerConfigTest, ReadsPrefixSettings) {
   const std::string entry = "[[prefixes]]\nprefix = '198.18.0.0/24'\n";
   const std::string sources = "never_limit_sources = ['192.0.2.9', '2001:db8::1', '192.0.2.0/24']";
