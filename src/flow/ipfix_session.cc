@@ -53,6 +53,7 @@ constexpr auto kValueElements = std::to_array<ValueElement>({
     {7, 2},        // sourceTransportPort
     {11, 2},       // destinationTransportPort
     {6, 2},        // tcpControlBits
+    {410, 2},      // sectionExportedOctets
     {4, 1},        // protocolIdentifier
     {61, 1},       // flowDirection
 });
@@ -93,6 +94,7 @@ IpfixSession::IpfixSession()
   append_element(internal, kDataLinkFrameSection, FB_IE_VARLEN);
   for (const ValueElement& element : kValueElements)
     append_element(internal, element.id, element.size);
+  append_element(internal, kPaddingOctets, sizeof(IpfixValues::padding));
   append_element(internal, kIpHeaderPacketSection, sizeof(InternalRecord::fixed_section));
   g_autoptr(GError) error = nullptr;
   fbSessionAddTemplate(fBufGetSession(buffer_.get()), TRUE, kInternalTemplateId, internal, &error);
@@ -162,10 +164,12 @@ Result<> IpfixSession::decode_set(ByteSpan set,
     while (fBufNext(buffer_.get(), reinterpret_cast<uint8_t*>(&record), &record_size, &error) !=
            0) {
       ++record_count_;
-      on_record({record.values, used.is_options, used.section_type,
-                 used.fixed_section_size > 0
-                     ? ByteSpan(record.fixed_section).first(used.fixed_section_size)
-                     : ByteSpan(record.variable_section.buf, record.variable_section.len)});
+      ByteSpan section = used.fixed_section_size > 0
+                             ? ByteSpan(record.fixed_section).first(used.fixed_section_size)
+                             : ByteSpan(record.variable_section.buf, record.variable_section.len);
+      if (record.values.section_size > 0)
+        section = section.first(std::min<size_t>(section.size(), record.values.section_size));
+      on_record({record.values, used.is_options, used.section_type, section});
     }
   }
   if (g_error_matches(error, FB_ERROR_DOMAIN, FB_ERROR_EOM) != 0) return {};

@@ -46,8 +46,10 @@ struct IpfixValues {
   uint16_t source_port;
   uint16_t destination_port;
   uint16_t tcp_flags;
+  uint16_t section_size;  // The rest of a section is padding.
   uint8_t protocol;
   uint8_t direction;  // 1: egress.
+  std::array<uint8_t, 6> padding;
 };
 
 struct IpfixRecord {

@@ -117,9 +117,19 @@ class Network(RouterAlliance):
         command = ["unshare", "--pid", "--kill-child", "pmacctd", "-f", config]
         self.exporters[link] = self.nodes[self.edge].start(command, config.with_suffix(".log"))
 
+    def start_section_exporter(self, link):
+        """Sends IPFIX frame sections, which state neither an interface nor a sampling rate."""
+        path = self.directory / f"softflowd-{link}"
+        receivers = ",".join(f"127.0.0.1:{port}" for port in REPLICA_PORTS)
+        options = f"-d -N -i {link} -n {receivers} -v psamp -s {SAMPLING_RATE} -C 128"
+        command = ["softflowd", *options.split(), "-c", path, "-p", f"{path}.pid", "inbound"]
+        self.exporters[link] = self.nodes[self.edge].start(command, f"{path}.log")
+
     def start_alliance(self, protocol, learning_s, **options):
         self.start_daemons()
-        for link in IFINDEXES:
+        if protocol == "psamp":
+            self.start_section_exporter("upstream")
+        for link in IFINDEXES if protocol != "psamp" else ():
             self.start_exporter(link, protocol, **options)
         server = self.open_socket("victim")
         server.bind((VICTIM_ADDRESS, 443))
@@ -326,4 +336,36 @@ def test_confirmed_link_is_limited_after_approval_and_through_faults(create_netw
     network.kill_manager("b/manager-1.toml")
     network.wait_for_incident(lambda each: has_steady_entry(each["ingress"]))
     assert network.wait_for_lease("active")["link"] == "upstream"
+    assert network.measure_delivered_pps() < 0.15 * FLOOD_PPS
+
+
+def test_ipfix_frame_sections_name_and_limit_an_entry_through_an_exporter_restart(create_network):
+    network = create_alliance(create_network)
+    settings = f"""
+        [[flows.exporters]]
+        address = "127.0.0.1"
+        sampling_rate = {SAMPLING_RATE}
+        default_ifindex = {IFINDEXES["upstream"]}
+        [policy]
+        sampled_link_mode = "automatic"
+        """
+    for name in ("b/manager.toml", "b/manager-1.toml"):
+        network.edit_config(name, lambda text: text + settings)
+    network.start_alliance("psamp", learning_s=7)
+    network.start_flood()
+    network.wait_for_lease("active")
+    time.sleep(RATE_WINDOW_S)
+    incident = network.wait_for_incident(lambda each: has_steady_entry(each["ingress"]))
+    (entry,) = incident["ingress"]
+    check_flood_entry(entry, "sampled")
+    assert entry["match_count"] >= 16 and entry["false_match_bound"] < 1e-20
+    assert network.measure_delivered_pps() < 0.15 * FLOOD_PPS
+    assert network.measure_failed_fraction("upstream") < 0.01
+
+    network.exporters["upstream"].kill()
+    network.exporters["upstream"].wait()
+    network.start_section_exporter("upstream")
+    expiry_s = network.list_leases(0)[0]["expires_in_s"]
+    wait_until(lambda: network.list_leases(0)[0]["expires_in_s"] > expiry_s, 25, "a renewal")
+    network.wait_for_incident(lambda each: has_steady_entry(each["ingress"]))
     assert network.measure_delivered_pps() < 0.15 * FLOOD_PPS

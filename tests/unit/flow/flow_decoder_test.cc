@@ -76,6 +76,21 @@ TEST_F(FlowDecoderTest, ReadsPacketSectionsOfFixedAndVariableLength) {
   }
 }
 
+TEST_F(FlowDecoderTest, PaddingOfASectionIsNoPartOfThePacket) {
+  const std::string fields = encode_integers({300, 2, 410, 2, 315, 128}, 2);
+  const auto decode_section = [&](size_t exported_size) {
+    std::string section = build_frame(packet_).substr(0, exported_size);
+    section.resize(128);
+    const std::string record = encode_integer(exported_size, 2) + section;
+    return decode(encode_ipfix(encode_set(2, fields) + encode_set(300, record)))
+        ->records.at(0)
+        .content;
+  };
+  EXPECT_TRUE(std::holds_alternative<SkipReason>(decode_section(38)));
+  for (const size_t size : {100, 1000})
+    EXPECT_EQ(std::get<SampledHeader>(decode_section(size)).input, build_digest_input(packet_));
+}
+
 TEST_F(FlowDecoderTest, TakesEachSamplersRateFromOptionsOfAnyDomain) {
   EXPECT_EQ(decode_rate(1, 5, 1), 0);
   const std::string options =
