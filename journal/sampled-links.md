@@ -49,6 +49,18 @@ A fixed window of 10 s follows a flood's start and end 10 s late. The window the
 A flow record counted at its arrival makes a 60 s transfer a one-second spike of 60 times its rate. Counted at its own timestamps, the
 last second is always nearly empty, and the exporter's clock matters. Spreading it over the same duration after its arrival keeps steady rates right.
 
+## Shares
+
+Each sampled link kept the share from its last count, and the probed entries had a total of their own. When an exporter died, its link left both
+totals but kept its share: 118% on real daemons. A flood that was listed at a sampled link and at its member's outbound link made 200%. Shares that
+exceed 100% are now bounded by each entry's part of the listed rates, with the outbound copy subtracted.
+
+## Frame sections
+
+pmacct 1.7.7's nfprobe has no setting for them. softflowd 1.1.0 sends them, and showed two gaps that messages built from the RFC had not. Its records have no
+input interface, so all were discarded. Mapping them to an exporter's only link would give a router's whole traffic to that link, so `default_ifindex`
+is explicit. And it pads each section to 1,390 bytes, of which `sectionExportedOctets` are real: a truncated header was completed with zeros.
+
 ## libfixbuf
 
 Debian 12 has 2.4.1, under the LGPL 3. With messages built for the purpose, that version

@@ -19,8 +19,12 @@ class FlowLinkRecord {
  private:
   struct LinkRate {
     double peak_pps = 0;
-    double share = 0;  // When the link last had half of its peak.
+    // When the link last had half of its peak.
+    double share = 0;
+    double pps = peak_pps;
   };
+
+  void bound_shares(wire::IncidentFindings& findings) const;
 
   std::map<DirectedLink, LinkRate> links_;
 };

@@ -161,6 +161,45 @@ TEST_F(SampledLinkTest, SharesOfSampledAndProbedEntriesAreThoseOfTheirRates) {
   }
 }
 
+TEST_F(SampledLinkTest, SharesHaveOneTotalWhileAnExporterIsDead) {
+  SimulatedExporter& exporter = add_sampled_link("d-edge");
+  add_sampled_link("b-edge");
+  opt_in('d');
+  opt_in('b');
+  start_alliance();
+  add_flow(kFromD, 3000);
+  add_flow(kFromB, 2000);
+  add_flow({"a-edge", "a-victim"}, 1000);
+  open_incident();
+  run_for(5s);
+  exporter.is_running = false;
+  for (int second = 1; second <= 90; ++second) {
+    run_for(1s);
+    const wire::IncidentFindings findings = get_view().findings;
+    ASSERT_EQ(get_links(findings.ingress()), (Names{"d-edge", "b-edge", "a-edge"}));
+    const std::map<std::string, double> expected_shares = {
+        {"d-edge", 3. / 6}, {"b-edge", 2. / 6}, {"a-edge", 1. / 6}};
+    double sum = 0;
+    for (const auto& entry : findings.ingress()) {
+      sum += entry.share();
+      ASSERT_NEAR(entry.share(), expected_shares.at(entry.link()), 0.1) << second << " s";
+    }
+    ASSERT_LE(sum, 1.000001) << second << " s";
+  }
+}
+
+TEST_F(SampledLinkTest, FloodCountsOnceAtASampledLinkAndItsMembersOutboundLink) {
+  add_sampled_link("d-edge");
+  unprobed_ends_.erase("a-d@d");
+  start_flood(kFromD);
+  run_for(5s);
+  const wire::IncidentFindings findings = get_view().findings;
+  ASSERT_EQ(get_links(findings.ingress()), (Names{"d-edge", "a-d"}));
+  EXPECT_EQ(findings.ingress(0).link(), "d-edge");
+  EXPECT_GT(findings.ingress(0).share(), 0.8);
+  EXPECT_LE(findings.ingress(0).share() + findings.ingress(1).share(), 1.000001);
+}
+
 TEST_F(SampledLinkTest, CountsRenewTheLimitAndEndItAfterTheFlood) {
   add_sampled_link("d-edge");
   opt_in('d');
