@@ -38,6 +38,12 @@ flooding peers would take turns in the rule.
 The victim's estimate of the legitimate loss is for the whole port. It showed 73% and a warning while the innocent peers lost nothing, so a
 lease with peers now has no estimate.
 
+## The order in a query
+
+A port got no limit from the query, because only the requester's matches show whether another member sent the samples. The port's own
+table of peers answers the same question if every flooding address belongs to a non-member, so that case is now limited at once. An address without an
+ASN may be a member's new router, and still waits. The probe names the peers of its largest flood only, so a query places at most that one limit.
+
 ## Measurements
 
 On Linux routers in namespaces, a non-member sent 3,000 pps that copied another network's headers. One run each, on a shared host.

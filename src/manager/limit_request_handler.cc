@@ -1,6 +1,7 @@
 #include "manager/limit_request_handler.h"
 
 #include "common/fault_counter.h"
+#include "common/peer_table.h"
 #include "common/protocol_limits.h"
 #include "lease/lease.h"
 #include "lease/limit_request.h"
@@ -43,6 +44,17 @@ bool may_return_samples(const wire::Query& query, const Link& link,
   return match_count >= kMinGroupSampleCount;
 }
 
+// A member's flood on an IXP port has entered elsewhere. The port's own table of peers can rule
+// that out. Otherwise only the requester, which has that member's matches, can.
+bool has_only_non_member_floods(const Link& port, const wire::LookupResponse& response,
+                                const Roster& roster, uint64_t requester_roster_version) {
+  return requester_roster_version <= roster.get_version() && !response.peer_rates().empty() &&
+         std::ranges::all_of(response.peer_rates(), [&](const wire::PeerRate& rate) {
+           const Asn asn{name_ixp_peer(port, rate.mac()).asn()};
+           return asn != Asn{} && roster.find_member(asn) == nullptr;
+         });
+}
+
 }  // namespace
 
 bool LimitRequestHandler::place_limits(const IncomingRequest& request, const Link& link,
@@ -52,8 +64,10 @@ bool LimitRequestHandler::place_limits(const IncomingRequest& request, const Lin
   const uint64_t roster_version = request.request->roster_version();
   const auto result =
       std::ranges::find(response.results(), wire::DIRECTION_IN, &wire::DirectionResult::direction);
-  // Only the requester knows whether another member sent the samples to an IXP port.
-  if (!query.has_limit_request() || !query.has_watch() || link.kind == wire::LINK_KIND_IXP ||
+  const bool is_ixp_port = link.kind == wire::LINK_KIND_IXP;
+  if (!query.has_limit_request() || !query.has_watch() ||
+      (is_ixp_port &&
+       !has_only_non_member_floods(link, response, *roster_.get(), roster_version)) ||
       !link.get_requester_view(roster_version).is_edge() || result == response.results().end() ||
       result->matches().empty()) {
     return false;
@@ -72,6 +86,7 @@ bool LimitRequestHandler::place_limits(const IncomingRequest& request, const Lin
       request.origin == local_asn_ && link.kind == wire::LINK_KIND_CUSTOMER;
   if (limits->empty() || may_be_victim_link || may_return_samples(query, link, response))
     return false;
+  if (is_ixp_port) limits->resize(1);  // The probe names only the peers of the largest flood.
 
   const wire::EnforcementReport report =
       orders_.build_report(request.origin, from_wire(query.watch().filter())->destination);

@@ -10,8 +10,9 @@ namespace bifrost {
 
 class LimitRequestHandler {
  public:
-  LimitRequestHandler(EventLoop& loop, OrderService& orders, Asn local_asn)
-      : loop_(loop), orders_(orders), local_asn_(local_asn) {}
+  LimitRequestHandler(EventLoop& loop, OrderService& orders, const RosterHolder& roster,
+                      Asn local_asn)
+      : loop_(loop), orders_(orders), roster_(roster), local_asn_(local_asn) {}
 
   // `response` is that of the link's probe to the query. Returns false if it calls for no new
   // limit. Otherwise `on_done` runs once, possibly during the call, when the limits have their
@@ -22,6 +23,7 @@ class LimitRequestHandler {
  private:
   EventLoop& loop_;
   OrderService& orders_;
+  const RosterHolder& roster_;
   Asn local_asn_;
 };
 

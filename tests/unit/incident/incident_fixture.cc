@@ -108,6 +108,7 @@ std::vector<Link> IncidentTest::build_links(char member) const {
     link.is_sampled = sampled_ends_.contains(link.id.value + '@' + member);
     if (!unprobed_ends_.contains(link.id.value + '@' + member)) link.probe.emplace();
   }
+  if (edit_links_) edit_links_(member, links);
   return links;
 }
 

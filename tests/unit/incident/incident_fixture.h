@@ -109,6 +109,7 @@ class IncidentTest : public testing::Test {
   Names sampled_ends_;
   Names ixp_ends_;
   std::function<void(char member, int index)> on_manager_start_;  // Before Manager::start().
+  std::function<void(char member, std::vector<Link>& links)> edit_links_;
   bool has_second_victim_link_ = false;
   bool has_third_edge_at_d_ = false;
   std::vector<std::string> prefixes_of_d_;

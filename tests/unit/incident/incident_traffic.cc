@@ -34,13 +34,15 @@ void address_reply(PacketSpec request, PacketSpec& reply) {
 }  // namespace
 
 void IncidentTraffic::Mirror::add_packet(Direction direction, const DigestInput& input,
-                                         uint8_t ttl) {
+                                         const PacketSpec& spec) {
   if (sink == nullptr) return;
   PacketBatch& batch = batches[direction];
   batch.inputs[batch.packet_count] = input;
   batch.quoted_flows[batch.packet_count] =
       load_big_u64(&input.bytes[DigestInput::kUpperLayerOffset + 8]);
-  batch.ttls[batch.packet_count++] = ttl;
+  batch.has_source_macs = true;
+  batch.source_macs[batch.packet_count] = encode_mac_address(spec.source_mac);
+  batch.ttls[batch.packet_count++] = spec.ttl;
   if (batch.get_free_count() == 0) flush_batch(direction);
 }
 
@@ -177,6 +179,7 @@ void IncidentTraffic::generate_packets(Sender& sender,
       packet.spec.tcp_acknowledgment = 1;
       *flow.tcp_sequence += packet.spec.payload_size;
     }
+    packet.spec.source_mac = flow.source_mac;
     packet.spec.icmp_type_and_code = flow.icmp_type_and_code;
     if (flow.requests != nullptr) {
       const std::deque<PacketSpec>& recent = flow.requests->recent_packets;
@@ -228,7 +231,7 @@ bool IncidentTraffic::cross_links(std::span<const Crossing> crossings, PacketSpe
     const bool is_admitted =
         crossing.router->table.admit_packet(crossing.rule_link, crossing.direction, spec);
     if (is_admitted || mirrors_dropped_packets) {
-      crossing.mirror->add_packet(crossing.direction, input, spec.ttl);
+      crossing.mirror->add_packet(crossing.direction, input, spec);
     }
     if (!is_admitted) return false;
   }

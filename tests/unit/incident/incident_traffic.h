@@ -41,6 +41,7 @@ class IncidentTraffic {
     std::optional<uint32_t> tcp_sequence;
     std::string ack_link;  // If not empty, replaces the last link of `path` for clients' ACKs.
     Path answer_path;      // If not empty, the SYN-ACKs cross it in reverse instead of `path`.
+    MacAddress source_mac = kDefaultSourceMac;  // On every link.
     bool is_answered = true;
     bool has_random_protocols = false;  // From 64 to 127.
     Duration answer_delay{};            // Of the SYN-ACKs, after they have left the alliance.
@@ -76,7 +77,7 @@ class IncidentTraffic {
 
  private:
   struct Mirror {
-    void add_packet(Direction direction, const DigestInput& input, uint8_t ttl);
+    void add_packet(Direction direction, const DigestInput& input, const PacketSpec& spec);
     void flush_batch(Direction direction);
 
     PacketSink* sink = nullptr;
