@@ -48,4 +48,17 @@ The second case failed three times first.
   The stage now uses the link's samples, bounded from below by the counts.
 - A new driver had no count yet for an adopted limit, took it for unneeded, and withdrew it for 140 ms.
 
-A transit link that has a rule itself, and a reentry, can still be counted too high. That limits more than the excess, but never more than without a scrubber.
+## Transit and reentries
+
+That repair left three errors, which `scrubber_load_test.cc` shows in simulated time with floods of 3,000 pps.
+
+| Case | Before | With the latest samples |
+|---|---|---|
+| A second flood at a port that the first crosses: highest load from 2 s after its start | 134% of the capacity | 100% |
+| A flood that reenters: estimated load; load at a capacity of 2,000 pps | 6,150 pps; 1% | 3,110 pps; 95% |
+| Two floods, with a rule on the port too: estimated load | 9,110 pps | 6,150 pps |
+
+The window's mean took its whole length to show a new flood, and the bound from counts failed after each change of a rate upstream. A link's own
+flood is now the newest 400 samples that entered there, or, behind a rule, their fraction of its count. A first attempt took a round's weights for rates.
+They are packets since the previous round, so the load swung between 80 and 130% with the rounds' spacing. Counts follow a cut 2 s late, so the
+estimated transit is also bounded by the other links' floods; without that, the load reached 122% for a second.

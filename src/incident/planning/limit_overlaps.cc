@@ -1,6 +1,7 @@
 #include "incident/planning/limit_overlaps.h"
 
 #include <cmath>
+#include <ranges>
 
 #include "packet/filter_algebra.h"
 
@@ -69,6 +70,14 @@ std::vector<const DirectedLink*> list_first_entries(const EvidenceWindow::Round&
   return links;
 }
 
+// Copies of a packet also match on links that are not on the same path.
+bool has_entered_elsewhere(const EvidenceWindow::Round& round,
+                           std::span<const DirectedLink* const> first_entries, uint32_t sample,
+                           const DirectedLink& link) {
+  return first_entries[sample] != nullptr && *first_entries[sample] != link &&
+         !round.has_several_paths[sample];
+}
+
 OverlapTally count_overlaps(const EvidenceWindow& window, const LimitKey& key,
                             const OverlapCandidates& candidates) {
   OverlapTally tally;
@@ -86,11 +95,7 @@ OverlapTally count_overlaps(const EvidenceWindow& window, const LimitKey& key,
         tally.wider_weights[*wider] += packet.weight_pps;
         continue;
       }
-      // Copies of a packet also match on links that are not on the same path.
-      if (entries.empty() || entries[sample] == nullptr || *entries[sample] == key.link ||
-          round.has_several_paths[sample]) {
-        continue;
-      }
+      if (entries.empty() || !has_entered_elsewhere(round, entries, sample, key.link)) continue;
       tally.transit_weight += packet.weight_pps;
       const auto keys = candidates.upstream_limits.find(*entries[sample]);
       if (keys == candidates.upstream_limits.end()) continue;
@@ -208,6 +213,30 @@ bool has_transit(std::span<SampleStream* const> streams, const DirectedLink& lin
     }
   }
   return has_transit(link, placement);
+}
+
+std::optional<OwnTraffic> measure_own_traffic(const EvidenceWindow& window, const LimitKey& key) {
+  constexpr size_t kSufficientSampleCount = 400;  // The standard error is then 5%.
+  size_t sample_count = 0;
+  std::vector<const WeightedSamples*> sample_sets;
+  double weight = 0;
+  double own_weight = 0;
+  for (const EvidenceWindow::Round& round : window.get_rounds() | std::views::reverse) {
+    const LinkObservation* observation = round.result->find_link(key.link);
+    if (observation == nullptr || round.result->get_samples().is_partial) continue;
+    const std::vector<const DirectedLink*> entries = list_first_entries(round);
+    for (const uint32_t sample : observation->matched_samples) {
+      const ObservedPacket packet = round.result->get_samples().get_packet(sample);
+      if (packet.weight_pps <= 0 || !matches_packet(key.rule, packet)) continue;
+      ++sample_count;
+      weight += packet.weight_pps;
+      if (!has_entered_elsewhere(round, entries, sample, key.link)) own_weight += packet.weight_pps;
+    }
+    sample_sets.push_back(&round.result->get_samples());
+    if (sample_count >= kSufficientSampleCount) break;
+  }
+  if (sample_count < kMinGroupSampleCount) return std::nullopt;
+  return OwnTraffic{own_weight * get_pps_per_packet(sample_sets), own_weight / weight};
 }
 
 void measure_overlaps(std::span<SampleStream* const> streams, const LeaseSet& leases,

@@ -13,6 +13,16 @@ bool has_transit(const DirectedLink& link, wire::Placement placement);
 bool has_transit(std::span<SampleStream* const> streams, const DirectedLink& link,
                  wire::Placement placement);
 
+// The packets of one rule that enter the alliance at its link, and not before.
+struct OwnTraffic {
+  double delivered_pps = 0;
+  double fraction = 0;  // Of the rule's packets on that link.
+};
+
+// Uses only the latest rounds that have enough samples, and so follows a change within a round.
+// Absent if `window` has too few.
+std::optional<OwnTraffic> measure_own_traffic(const EvidenceWindow& window, const LimitKey& key);
+
 // Sets the `overlaps` of each of `limits`. The victim's own stream is the first of `streams`.
 void measure_overlaps(std::span<SampleStream* const> streams, const LeaseSet& leases,
                       const LinkCounts& counts, TimePoint now, DesiredLimits& limits);

@@ -42,25 +42,30 @@ double estimate_packet_size(const DesiredLimit& desired) {
   return desired.evidence == nullptr ? 0 : measure_mean_size(*desired.evidence);
 }
 
-// For a link with transit. Its `flood_pps` is a current fraction of an earlier peak, and so rises
-// with each cut upstream. Without a rule on the link, its samples give the rate, and its count less
-// all that the other rules' links pass is a newer lower bound.
-double estimate_own_pps(const PlanInput& input, const DesiredLimits& limits, const LimitKey& key) {
-  const DesiredLimit& desired = limits.at(key);
-  if (!desired.count || desired.delivered_pps == 0 ||
-      input.leases.find_enforced_lease(key) != nullptr)
-    return desired.flood_pps;
-  double min_pps = desired.count->offered_pps;
-  for (const auto& [other, limit] : limits) {
-    if (other.link == key.link || !intersects(other.rule, key.rule)) continue;
-    const double offered_pps = limit.count ? limit.count->offered_pps : limit.flood_pps;
-    const TrackedLease* lease = input.leases.find_enforced_lease(other);
-    // A count may precede the latest cut.
-    const bool is_cut =
-        lease != nullptr && lease->state_time < desired.count->time - kMinComparableDuration;
-    min_pps -= is_cut ? std::min(offered_pps, lease->get_total_pps()) : offered_pps;
+// Returns the flood that enters the alliance at a link which also has transit or reentries, or
+// nullopt for any other link. Its `flood_pps` is a current fraction of an earlier peak, and so
+// rises with each cut upstream. The latest samples do not, but a rule on the link hides some of
+// them.
+std::optional<double> estimate_own_pps(const PlanInput& input, const LimitKey& key,
+                                       const DesiredLimit& desired) {
+  const SampleStream& stream = *input.streams.front();
+  const bool is_reentry = desired.limit.placement() == wire::PLACEMENT_REENTRY;
+  const bool has_reentries =
+      is_reentry || std::ranges::any_of(stream.found.entries, [&](const ConfirmedEntry& entry) {
+        return entry.key.link == key.link && entry.has_reentries;
+      });
+  if (!has_reentries && !has_transit(input.streams, key.link, desired.limit.placement()))
+    return std::nullopt;
+  const bool is_limited = input.leases.find_enforced_lease(key) != nullptr;
+  if (const std::optional<OwnTraffic> own = measure_own_traffic(stream.window, key)) {
+    if (!is_limited) return own->delivered_pps;
+    if (desired.count) return own->fraction * desired.count->offered_pps;
   }
-  return std::max(min_pps, std::min(desired.flood_pps, desired.delivered_pps));
+  if (is_reentry) return 0;
+  if (desired.flood_pps == 0) return std::nullopt;
+  return is_limited || desired.delivered_pps == 0
+             ? desired.flood_pps
+             : std::min(desired.flood_pps, desired.delivered_pps);
 }
 
 std::vector<ExcessRule> list_excess_rules(const PlanInput& input, const DesiredLimits& limits) {
@@ -76,10 +81,18 @@ std::vector<ExcessRule> list_excess_rules(const PlanInput& input, const DesiredL
       if (lease_key.rule == key.rule && lease.is_held()) rule.held_lease = &lease;
     }
     if (rule.own_pps == 0 && !desired.count) rule.own_pps = get_passed_pps(desired.limit);
-    if (desired.flood_pps > 0 && has_transit(input.streams, key.link, desired.limit.placement())) {
-      const double own_pps = estimate_own_pps(input, limits, key);
-      rule.transit_pps = std::max(0.0, std::exchange(rule.own_pps, own_pps) - own_pps);
+    if (const std::optional<double> own_pps = estimate_own_pps(input, key, desired))
+      rule.transit_pps = std::max(0.0, std::exchange(rule.own_pps, *own_pps) - *own_pps);
+  }
+  // While counts lag behind a cut upstream, the difference can exceed what enters elsewhere.
+  for (ExcessRule& rule : rules) {
+    if (rule.transit_pps == 0) continue;
+    double other_pps = 0;
+    for (const ExcessRule& other : rules) {
+      if (other.key.link != rule.key.link && intersects(other.key.rule, rule.key.rule))
+        other_pps += other.own_pps;
     }
+    rule.transit_pps = std::min(rule.transit_pps, other_pps);
   }
   std::ranges::stable_sort(rules, {}, &ExcessRule::get_rank);
   return rules;
@@ -116,7 +129,8 @@ TrafficRate measure_scrubber_load(const PlanInput& input, const LimitPlan& plan)
       const TrafficGroup& group = stream.found_groups[index];
       if (!plan.limits.contains({entry.key.link, group.filter}) &&
           !plan.limits.contains({entry.key.link, group.plain_filter})) {
-        load += get_delivered_rate(entry, index);
+        load += TrafficRate::from_packets(entry.own_traffic[index].delivered_pps,
+                                          measure_mean_size(entry.groups[index].samples));
       }
     }
   }
