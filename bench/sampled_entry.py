@@ -17,10 +17,10 @@ from typing import Any
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests/system"))
 
-from support.enforcement import build_routable_frame  # noqa: E402
-from support.namespaces import Namespace  # noqa: E402
-from support.packets import build_pcap  # noqa: E402
-from test_flow_export import VICTIM_ADDRESS, Network, create_alliance  # noqa: E402
+from support.enforcement import build_routable_frame  # type: ignore # noqa: E402
+from support.namespaces import Namespace  # type: ignore # noqa: E402
+from support.packets import build_pcap  # type: ignore # noqa: E402
+from test_flow_export import VICTIM_ADDRESS, Network, create_alliance  # type: ignore # noqa: E402
 
 SAMPLING_RATE = 2000
 FLOOD_DURATION_S = 6

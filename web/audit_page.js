@@ -26,7 +26,8 @@ function renderAuditedLease(lease, action) {
   return h('div', {},
     `${lease.match} on ${lease.link}, ${formatRuleRate(lease)}: ` +
       `${action === 'lease_approved' ? 'approved while ' : ''}${formatConstant(lease.state)}`,
-    renderNote([subject, formatEvidence(lease), lease.detail].filter(Boolean).join('; ')));
+    renderNote([subject, lease.placement !== 'redirect' && formatEvidence(lease), lease.detail]
+      .filter(Boolean).join('; ')));
 }
 
 /** @param {AuditRecord} record */

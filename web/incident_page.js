@@ -8,16 +8,18 @@ import {openDialog} from './dialog.js';
 import {h} from './dom.js';
 import {
   formatBitRate, formatCapacity, formatConstant, formatCount, formatDeliveredRate,
-  formatLink, formatOfferedRate, formatPercentage, formatRate, formatTime, MemberDirectory,
+  formatLink, formatOfferedRate, formatOverride, formatPercentage, formatRate, formatTime,
+  MemberDirectory,
 } from './format.js';
 import {renderEntriesCard, renderLimitsCard, renderProposalsCard} from './incident_tables.js';
-import {isInForce} from './lease_controls.js';
+import {isInForce, renderLeaseActions} from './lease_controls.js';
 import {renderPathCard} from './path_graph.js';
 import {renderRateCard} from './rate_chart.js';
 import {readRateInput, renderRateInput} from './rate_input.js';
 import {renderReflectionCard} from './reflection_cards.js';
 import {
-  countUnlimitedEntries, describeSourceState, getLinkKey, isLimited, listSources, sumShares,
+  countUnlimitedEntries, describeSourceState, getLinkKey, isLimited, isRedirectOverride,
+  listSources, sumShares,
 } from './sources.js';
 import {loadTimeline, renderTimelineCard, renderVolumeTile} from './timeline_card.js';
 
@@ -136,15 +138,36 @@ function renderOverloadWarning({overload, capacity_fraction: fraction}) {
     overload.explanation);
 }
 
-/** @param {Incident} incident */
-function renderRedirectBanner({redirect}) {
+/** @param {Redirect} redirect */
+function describeScrubberLoad(redirect) {
+  if (redirect.ineffective) return 'The flood still reached the victim, so it is limited in full.';
+  const capacities = [
+    redirect.capacity_pps !== null && formatRate(redirect.capacity_pps),
+    redirect.capacity_bps !== null && formatBitRate(redirect.capacity_bps),
+  ].filter(Boolean);
+  return `Its load without limits is ${formatRate(redirect.offered_pps)}, or ` +
+    `${formatBitRate(redirect.offered_bps)}` +
+    (capacities.length > 0 ? `, for a capacity of ${capacities.join(' and ')}.` : '.');
+}
+
+/**
+ * @param {PageContext} context
+ * @param {Incident} incident
+ */
+function renderRedirectBanner(context, incident) {
+  const {redirect} = incident;
   if (!redirect) return false;
+  const attributes = {role: 'status', 'data-key': 'redirect'};
+  const subject = `The redirect to the scrubber at ${redirect.link}`;
+  if (incident.state !== 'open' || ['withdrawn', 'expired'].includes(redirect.state)) {
+    return h('div.banner.neutral', attributes, `${subject} has ended.`);
+  }
+  const override = incident.overrides.find((each) => isRedirectOverride(incident, each));
   const severity = isInForce(redirect) && !redirect.ineffective ? 'good' : 'warning';
-  return h(`p.banner.${severity}`, {role: 'status', 'data-key': 'redirect'},
-    `The redirect to the scrubber at ${redirect.link} is ${formatConstant(redirect.state)}. ` +
-    (redirect.ineffective ? 'The flood still reached the victim, so it is limited in full.' :
-      `Its load without limits is ${formatRate(redirect.offered_pps)}, or ` +
-      `${formatBitRate(redirect.offered_bps)}.`));
+  return h(`div.banner.${severity}`, attributes,
+    `${subject} is ${formatConstant(redirect.state)}. ${describeScrubberLoad(redirect)}`,
+    renderNote([redirect.detail, override && formatOverride(override)].filter(Boolean).join('; ')),
+    context.status !== null && renderLeaseActions(context, redirect));
 }
 
 /** @param {Incident} incident */
@@ -184,6 +207,7 @@ function isPending(member) {
  */
 function renderOpenTiles(incident, sources) {
   const limitCount = incident.limits.filter(isInForce).length;
+  const isRedirected = !!incident.redirect && isInForce(incident.redirect);
   const unlimitedCount = countUnlimitedEntries(sources);
   const gapCount = incident.unreached.filter((member) => member.partial).length;
   const pendingCount = incident.unreached.filter(isPending).length;
@@ -194,8 +218,10 @@ function renderOpenTiles(incident, sources) {
   ]).size;
   return h('div.tiles', {},
     renderEntryTile(incident.ingress),
-    renderTile('Limited', unlimitedCount > 0 ? 'critical' : limitCount > 0 ? 'good' : 'neutral',
+    renderTile('Limited',
+      unlimitedCount > 0 ? 'critical' : limitCount > 0 || isRedirected ? 'good' : 'neutral',
       formatPercentage(sumShares(sources.filter(isLimited))),
+      (isRedirected ? 'redirected to the scrubber; ' : '') +
       `${formatCount(limitCount, 'limit')} in force, ` +
       `${formatCount(unlimitedCount, 'entry', 'entries')} without` +
       (incident.undecided.length > 0 ? `, ${incident.undecided.length} undecided` : '')),
@@ -246,8 +272,10 @@ function renderUnknownCard(incident, members) {
  * @param {Incident} incident
  */
 async function addRevocationIds(context, incident) {
-  const limits = incident.limits.filter((limit) =>
-    limit.asn === incident.asn && ['awaiting_approval', 'revoked'].includes(limit.state));
+  const limits = [
+    ...incident.limits.filter((limit) => limit.asn === incident.asn),
+    ...incident.redirect ? [incident.redirect] : [],
+  ].filter((limit) => ['awaiting_approval', 'revoked'].includes(limit.state));
   if (limits.length === 0 || context.status === null) return;
   /** @type {Lease[]} */
   const leases = [...context.leases, ...(await callApi('GET', 'leases?state=ended')).leases];
@@ -277,7 +305,7 @@ export async function loadIncidentPage(context, id) {
     renderHeader(context, incident),
     renderSharedBanner(incident),
     renderOverloadWarning(incident),
-    renderRedirectBanner(incident),
+    renderRedirectBanner(context, incident),
     renderHarmWarning(incident.limits),
     incident.state === 'open' ? renderOpenTiles(incident, sources) : renderClosedTiles(incident),
     h('div.columns', {},

@@ -56,6 +56,7 @@ export function renderLeaseRate(lease) {
 
 /** @param {Lease} lease */
 export function renderDropCount(lease) {
+  if (lease.placement === 'redirect') return '–';
   const {dropped_packet_count: count, would_drop_packet_count: dryRunCount} = lease;
   if (dryRunCount !== undefined) return `would drop ${formatCount(dryRunCount, 'packet')}`;
   return count === undefined ? 'unknown' : formatCount(count, 'packet');
@@ -63,6 +64,7 @@ export function renderDropCount(lease) {
 
 /** @param {Lease} lease */
 export function renderLeaseEvidence(lease) {
+  if (lease.placement === 'redirect') return h('div', {}, 'none needed');
   return h('div', {}, formatEvidence(lease),
     lease.required_match_count > 0 && renderNote(`${lease.required_match_count} required`));
 }
@@ -112,23 +114,25 @@ async function submitApproval(lease) {
  * @param {Lease} lease
  */
 export function renderLeaseActions(context, lease) {
+  const isRedirect = lease.placement === 'redirect';
+  const noun = isRedirect ? 'redirect' : 'limit';
   const subject = [
     h('p', {}, `${lease.match} on link ${lease.link} (${lease.direction}), for incident ` +
       `${lease.incident_id} of AS${lease.requester_asn}.`),
     lease.other_affected_links !== undefined &&
       h('p', {}, `The router also applies it on ${lease.other_affected_links.join(', ')}.`),
-    h('div', {}, 'It passes ', renderLeaseRate(lease)),
+    h('div', {}, isRedirect ? 'It sends ' : 'It passes ', renderLeaseRate(lease)),
   ];
   const confirmApproval = () => openDialog(context, {
-    title: lease.state === 'revoked' ? 'Lift the revocation of this limit?' : 'Approve this limit?',
-    content: [subject, renderNote('The requester can change the rates later.')],
-    submitLabel: 'Approve limit',
+    title: `${lease.state === 'revoked' ? 'Lift the revocation of' : 'Approve'} this ${noun}?`,
+    content: [subject, !isRedirect && renderNote('The requester can change the rates later.')],
+    submitLabel: `Approve ${noun}`,
     submit: () => submitApproval(lease),
   });
   const confirmRevocation = () => openDialog(context, {
-    title: 'Revoke this limit?',
+    title: `Revoke this ${noun}?`,
     content: [subject, renderNote('The rule is removed now, and its renewal is refused.')],
-    submitLabel: 'Revoke limit',
+    submitLabel: `Revoke ${noun}`,
     submit: () => submitRevocation(`leases/${lease.id}`),
   });
   return h('div.actions', {},
@@ -136,5 +140,6 @@ export function renderLeaseActions(context, lease) {
       renderAction(context, 'primary', 'Approve', confirmApproval),
     !ENDED_STATES.includes(lease.state) &&
       renderAction(context, 'destructive', 'Revoke', confirmRevocation),
-    renderReportButton(`leases/${lease.id}/report`, `abuse-report-${lease.incident_id}.md`));
+    !isRedirect &&
+      renderReportButton(`leases/${lease.id}/report`, `abuse-report-${lease.incident_id}.md`));
 }

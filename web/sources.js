@@ -13,6 +13,16 @@ export function getLinkKey(item) {
 }
 
 /**
+ * The link to a scrubber is no entry.
+ * @param {IncidentSummary} incident
+ * @param {Override} override
+ */
+export function isRedirectOverride({redirect}, {asn, link, direction}) {
+  return !!redirect && asn === redirect.requester_asn && link === redirect.link &&
+    direction === redirect.direction;
+}
+
+/**
  * @param {IncidentSummary & {minor?: Entry[]}} incident
  * @returns {Source[]} Sorted by decreasing share.
  */
@@ -43,7 +53,9 @@ export function listSources(incident) {
   };
   for (const limit of incident.limits) getSource(limit).limits.push(limit);
   for (const override of incident.overrides) {
-    if (!override.requests) getSource(override).override = override;
+    if (!override.requests && !isRedirectOverride(incident, override)) {
+      getSource(override).override = override;
+    }
   }
   return sources.sort((left, right) => right.entry.share - left.entry.share);
 }

@@ -81,6 +81,14 @@ interface Limit extends Lease {
   harmful: boolean;
 }
 
+interface Redirect extends Lease {
+  ineffective: boolean;
+  offered_pps: number;
+  offered_bps: number;
+  capacity_pps: number | null;
+  capacity_bps: number | null;
+}
+
 interface Proposal {
   asn: number;
   link: string;
@@ -179,7 +187,7 @@ interface IncidentSummary {
   proposals: Proposal[];
   reflections: Reflection[];
   capacity_fraction: number | null;
-  redirect: (Lease & {ineffective: boolean; offered_pps: number; offered_bps: number}) | null;
+  redirect: Redirect | null;
   overload: {cause: string; explanation: string} | null;
   reentries: Entry[];
   boundaries: Entry[];

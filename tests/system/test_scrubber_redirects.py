@@ -5,6 +5,7 @@ import time
 import pytest
 
 from support.bgp_reflection import REDIRECT_MARK
+from support.browser import Console
 from support.ixp_network import FLOOD_PPS
 from support.lab import wait_until
 from support.reflector_network import RESTART_TIME_S, TOLERANCE_S, ReflectorNetwork
@@ -92,3 +93,39 @@ def test_flood_is_limited_if_routers_ignore_the_redirect(network, tmp_path_facto
     wait_until(lambda: network.list_leases("b", link="customer", state="active"), 10)
     assert network.measure_flood_pps("victim", 5) < 0.05 * FLOOD_PPS
     assert network.get_incident()["redirect"]["ineffective"]
+
+
+def test_console_shows_and_revokes_a_redirect(network, tmp_path_factory):
+    start_scrubbed_flood(
+        network, tmp_path_factory.mktemp("bgp"), 'route_target = "64512:666"', 2 * FLOOD_PPS
+    )
+    path = f"/v1/incidents/{network.incident_id}"
+    choice = {"asn": network.asns["a"], "link": "dirty", "direction": "out", "mode": "pinned"}
+    banner = "[data-key=redirect]"
+    with network.nodes["a"].enter():
+        manager = network.get_manager("a")
+        assert manager.request("POST", f"{path}/overrides", choice).status == 200
+        console = Console()
+        try:
+            console.sign_in(manager)
+            console.driver.get(f"{manager.api_url}/#/incidents/{network.incident_id}")
+            console.wait_for_text("[aria-label=Entries] .badge.good", "scrubbed")
+            assert not any("dirty" in text for text in console.read_texts("td, .source"))
+            for text in ("is announced", f"capacity of {2 * FLOOD_PPS // 1000}", "pinned"):
+                console.wait_for_text(f"{banner}.good", text)
+            console.wait_for_text(".tile.good", "redirected to the scrubber")
+
+            console.click_element(f"{banner} .destructive")
+            (dialog,) = console.read_texts("dialog")
+            assert "Revoke this redirect?" in dialog and "limit" not in dialog.lower()
+            console.submit_dialog()
+            wait_until(lambda: network.agents["ix"].route_counts[-1] == 0, 10)
+            console.wait_for_text(f"{banner}.warning", "is revoked")
+
+            manager.request("DELETE", path)
+            console.wait_for_text(f"{banner}.neutral", "has ended")
+            console.click_label("Leases")
+            console.wait_for_text("td", "none needed")
+            assert console.list_script_errors() == []
+        finally:
+            console.driver.quit()
