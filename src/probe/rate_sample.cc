@@ -13,16 +13,17 @@ constexpr double kStandardErrorCount = 4;
 // Entries of one destination and vector set. They give each port's and length's part of its count.
 constexpr size_t kMaxGroupEntryCount = 32;
 
-std::pair<AddressKey, uint16_t> get_group_key(const RateEntry& entry) {
-  return {entry.destination, entry.vector_mask};
-}
+// A group has one destination and one set of vectors.
+constexpr auto kPrecedesGroup = [](const RateEntry& first, const RateEntry& second) {
+  return first.destination != second.destination ? first.destination < second.destination
+                                                 : first.vector_mask < second.vector_mask;
+};
 
-// Calls visit(std::span<const RateEntry>) for each run of entries with one group key.
+// Calls visit(std::span<const RateEntry>) for each group of the sorted `entries`.
 void visit_groups(std::span<const RateEntry> entries, const auto& visit) {
   while (!entries.empty()) {
-    const auto end = std::ranges::find_if(entries, [&](const RateEntry& entry) {
-      return get_group_key(entry) != get_group_key(entries.front());
-    });
+    const auto end = std::ranges::find_if(
+        entries, [&](const RateEntry& entry) { return kPrecedesGroup(entries.front(), entry); });
     visit(std::span(entries.begin(), end));
     entries = {end, entries.end()};
   }
@@ -95,7 +96,9 @@ double compute_min_count(double count, double variance) {
 }
 
 void RateSample::merge(const RateSample& other) {
-  entries_.insert(entries_.end(), other.entries_.begin(), other.entries_.end());
+  const auto middle = entries_.insert(entries_.end(), other.entries_.begin(), other.entries_.end());
+  is_sorted_ &= other.is_sorted_;
+  if (is_sorted_) std::inplace_merge(entries_.begin(), middle, entries_.end(), kPrecedesGroup);
   resolution_ = std::max(resolution_, other.resolution_);
   link_packet_count_ += other.link_packet_count_;
 }
@@ -124,12 +127,14 @@ void RateSample::compact(size_t max_entry_count, const PrefixIndex* destinations
 }
 
 void RateSample::combine_entries(size_t max_entry_count, SamplingRandom& random) {
-  std::ranges::stable_sort(entries_, {}, get_group_key);
+  if (!std::exchange(is_sorted_, true)) std::ranges::stable_sort(entries_, kPrecedesGroup);
   std::vector<size_t> counts;
   visit_groups(entries_, [&](std::span<const RateEntry> group) { counts.push_back(group.size()); });
   const size_t share =
       std::clamp<size_t>(find_fair_share(counts, max_entry_count), 1, kMaxGroupEntryCount);
+  if (std::ranges::all_of(counts, [&](size_t count) { return count <= share; })) return;
   std::vector<RateEntry> combined;
+  combined.reserve(entries_.size());
   visit_groups(entries_, [&](std::span<const RateEntry> group) {
     if (group.size() > share) return draw_entries(group, share, random, combined);
     combined.insert(combined.end(), group.begin(), group.end());

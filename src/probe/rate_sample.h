@@ -71,7 +71,8 @@ class RateSample {
   RateSample(std::vector<RateEntry> entries, double resolution, double link_packet_count = 0)
       : entries_(std::move(entries)),
         resolution_(resolution),
-        link_packet_count_(link_packet_count) {}
+        link_packet_count_(link_packet_count),
+        is_sorted_(entries_.empty()) {}
 
   void merge(const RateSample& other);
 
@@ -101,6 +102,7 @@ class RateSample {
   std::vector<RateEntry> entries_;
   double resolution_ = 1;
   double link_packet_count_ = 0;
+  bool is_sorted_ = true;
 };
 
 // Draws a RateSample on a capture thread. It touches only the packets that it chooses.
