@@ -205,10 +205,17 @@ Result<> ProbeService::handle_lookup(const NodeId& manager, wire::LookupRequest&
        subscription_id = request.subscription_id(),
        request_id = request.request_id()](const SearchResult& search) {
         const bool has_destination_watch = !filters.empty() && !has_source_filters(filters);
-        if (has_destination_watch) monitor_.watch_filters(filters, requester);
+        // A busy link's summary excludes no destination, so it is asked about every incident.
+        // Like a link that its summary excludes, it keeps no watch for those that pass elsewhere.
+        const bool is_uninvolved = has_destination_watch && subscription_id == 0 &&
+                                   !reports_idle_directions && is_definite_miss(search) &&
+                                   !monitor_.has_traffic_or_watch(filters);
         Envelope message;
-        *message.mutable_lookup_response() =
-            build_lookup_response(search, reports_idle_directions, filters);
+        if (!is_uninvolved) {
+          if (has_destination_watch) monitor_.watch_filters(filters, requester);
+          *message.mutable_lookup_response() =
+              build_lookup_response(search, reports_idle_directions, filters);
+        }
         message.mutable_lookup_response()->set_request_id(request_id);
         transport_.send(manager, message);
         lookup_counter_.Increment();

@@ -145,6 +145,17 @@ wire::DirectionResult encode_direction_result(const SearchResult& search,
   return message;
 }
 
+bool is_definite_miss(const SearchResult& search) {
+  const auto has_no_match = [](const BucketResult& bucket) {
+    return bucket.matched_indexes.empty();
+  };
+  return !search.samples.empty() &&
+         std::ranges::all_of(search.directions, [&](const DirectionSearchResult& result) {
+           return result.gaps.empty() && result.uncertain_buckets.empty() &&
+                  std::ranges::all_of(result.buckets, has_no_match);
+         });
+}
+
 void add_silences(const SearchResult& search, std::span<const Silence> silences,
                   wire::DirectionResult& message) {
   const Duration min_age = search.samples.get_min_age();

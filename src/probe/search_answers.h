@@ -11,6 +11,9 @@ wire::DirectionResult encode_direction_result(const SearchResult& search,
                                               const DirectionSearchResult& result,
                                               bool includes_bucket_times);
 
+// True if `search` has samples, and every one of them is "not seen" in all directions.
+bool is_definite_miss(const SearchResult& search);
+
 // Adds the `silences` that may concern the evidence window of the samples of `search`, which must
 // have some.
 void add_silences(const SearchResult& search, std::span<const Silence> silences,

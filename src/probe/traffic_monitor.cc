@@ -1,5 +1,8 @@
 #include "probe/traffic_monitor.h"
 
+#include <ranges>
+#include <set>
+
 #include "common/fault_counter.h"
 #include "common/protocol_limits.h"
 
@@ -234,6 +237,23 @@ bool TrafficMonitor::evict_watch_for(Asn requester) {
     return entry.second.requester == largest.first ? entry.second.expiry : TimePoint::max();
   }));
   return true;
+}
+
+bool TrafficMonitor::has_traffic_or_watch(std::span<const TrafficFilter> filters) {
+  if (std::ranges::any_of(filters, [&](const auto& filter) { return watches_.contains(filter); }))
+    return true;
+  if (loop_.now() - slice_start_ > kMaxReportDelay) close_slice();
+  std::set<Prefix> destinations;
+  for (const TrafficFilter& filter : filters) destinations.insert(filter.destination);
+  for (const LinkTraffic& link : links_) {
+    for (const RateSlice& slice :
+         std::views::reverse(link.table.get_recent_slices(kRetentionWindow))) {
+      for (const Prefix& destination : destinations) {
+        if (!slice.sample.find_entries(destination).empty()) return true;
+      }
+    }
+  }
+  return false;
 }
 
 void TrafficMonitor::watch_filters(std::span<const TrafficFilter> filters, Asn requester) {

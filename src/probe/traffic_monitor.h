@@ -40,6 +40,8 @@ class TrafficMonitor {
   // Each filter without a watch costs a scan of the rate table. Fails with kBusy if `requester` has
   // caused too many.
   Result<> admit_filters(std::span<const TrafficFilter> filters, Asn requester);
+  // False if no filter has a watch, and the rate table has no packet toward their destinations.
+  bool has_traffic_or_watch(std::span<const TrafficFilter> filters);
   // Starts or renews the watches. At kMaxWatchCount, the requester with the most watches yields one
   // to any other, and the reports for its own further filters remain estimates.
   void watch_filters(std::span<const TrafficFilter> filters, Asn requester);

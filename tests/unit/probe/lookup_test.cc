@@ -26,6 +26,20 @@ TEST_F(LookupTest, SeparatesSeenFromNotSeenByDirection) {
   EXPECT_EQ(look_up(generate_packets(syn_flow_, 100)).ByteSizeLong(), 0);
 }
 
+TEST_F(LookupTest, KeepsAWatchOnlyIfTheLinkCarriesTheDestination) {
+  const prometheus::Gauge& watch_count =
+      get_gauge("probe_watches", "Filters that are counted exactly.");
+  const double initial_count = watch_count.Value();
+  look_up(generate_packets(syn_flow_, 100), kOut, make_filter(kVictim));
+  EXPECT_EQ(watch_count.Value(), initial_count);
+
+  record_packets(syn_flow_, 100);
+  loop_.run_for(300ms);
+  EXPECT_GT(
+      look_up(generate_packets(syn_flow_, 100), kOut, make_filter(kVictim)).rates().peak_pps(), 0);
+  EXPECT_EQ(watch_count.Value(), initial_count + 1);
+}
+
 TEST_F(LookupTest, FindsPacketsForTheRetentionWindowAndThenReportsExpiry) {
   const auto recorded = record_packets({make_spec("2001:db8::1")}, 10);
   loop_.run_for(kRetentionWindow);
