@@ -13,7 +13,8 @@
 namespace bifrost::lab {
 namespace {
 
-constexpr size_t kMaxLinksPerProbe = 512;
+// A probe answers for all its links on one thread, which a hub's 512 links would saturate.
+constexpr size_t kMaxLinksPerProbe = 64;
 // Each network has a listening address and then a source address.
 constexpr uint32_t kAddressBlockSize = 8192;
 static_assert(2 * (kMaxNetworkCount + 1) <= kAddressBlockSize);

@@ -75,6 +75,7 @@ void Forwarder::add_route(const RouteKey& key) {
   const std::vector<Hop>& hops = flow.paths[path_index].hops;
   const Hop& hop = hops[hop_index];
   Route& route = routes_[key];
+  route_index_[key] = &route;
   if (hop_index == 0) sources_.push_back(&route.source.emplace(scenario_, flow_index, path_index));
   route.forward.crossings = {make_crossing(hop.inbound_link, wire::DIRECTION_IN),
                              make_crossing(hop.outbound_link, wire::DIRECTION_OUT)};
@@ -120,9 +121,9 @@ void Forwarder::generate_packets(double previous_s, double now_s, TimePoint now,
 }
 
 void Forwarder::forward_packet(Packet packet, double now_s, TimePoint now) {
-  const auto entry = routes_.find({packet.flow_index, packet.path_index, packet.hop_index});
-  if (entry == routes_.end() || packet.spec.payload_size > kMaxPayloadSize) return;
-  Route& route = entry->second;
+  const auto entry = route_index_.find({packet.flow_index, packet.path_index, packet.hop_index});
+  if (entry == route_index_.end() || packet.spec.payload_size > kMaxPayloadSize) return;
+  Route& route = *entry->second;
   if (packet.is_reversed()) return forward_answer(route, packet, now);
   const FlowSpec& flow = scenario_.flows[packet.flow_index];
   if (flow.is_reflected && packet.kind == PacketKind::kTrigger && route.source)

@@ -3,6 +3,8 @@
 // simulation both run it.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "lab/router/bottleneck.h"
 #include "lab/router/flow_source.h"
 #include "lab/router/rule_table.h"
@@ -92,6 +94,8 @@ class Forwarder {
   std::map<std::string, Bottleneck> link_queues_;
   PrefixSet destinations_;  // Of all flows and alerts.
   std::map<RouteKey, Route> routes_;
+  // A hub has tens of thousands of routes, and searching `routes_` would dominate its time.
+  boost::unordered_flat_map<RouteKey, Route*, boost::hash<RouteKey>> route_index_;
   std::vector<FlowSource*> sources_;
 };
 

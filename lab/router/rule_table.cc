@@ -138,7 +138,7 @@ void RuleTable::advance_time(TimePoint now, Duration batch_interval) {
 }
 
 bool RuleTable::admit_packet(const std::string& link, Direction direction, const PacketSpec& spec) {
-  if (entries_.empty()) return true;
+  if (!limited_links_.contains(link)) return true;
   std::optional<DigestInput> input;
   bool is_retransmission = false;
   const auto first = entries_.lower_bound({{link}, direction});
@@ -172,6 +172,7 @@ std::string RuleTable::set_rule(const Rule& rule, TimePoint now) {
   if (is_new && entries_.size() >= max_rules_) return "rule table is full";
   Entry& entry = entries_.try_emplace(rule.match, Entry{.refill_time = now}).first->second;
   entry.rule = rule;
+  limited_links_.insert(rule.match.link.value);
   if (const auto& classes = rule.classes) {
     entry.verified_sources = {classes->verified_sources.begin(), classes->verified_sources.end()};
   }

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "dataplane/socket_protocol.h"
 #include "lab/scenario/scenario.h"
@@ -64,6 +65,7 @@ class RuleTable {
   RuleFeatures features_;
   EventHandler on_event_;
   std::map<RuleMatch, Entry> entries_;
+  std::unordered_set<std::string> limited_links_;  // Those that have ever had a rule.
 };
 
 // Returns the filter of a "rule" history event.
