@@ -16,11 +16,11 @@ constexpr double kMinRetransmittedFraction = 0.1;
 // After this time without answers, clients exceed that fraction in a whole window of samples.
 constexpr Duration kMaxRetransmissionSignDelay = 3s;
 
-// The source, and the ports with the sequence number.
-using SynKey = std::pair<IpAddress, uint64_t>;
+// The ports with the sequence number, which decide most comparisons, and the source.
+using SynKey = std::pair<uint64_t, IpAddress>;
 
 SynKey get_syn_key(const DigestInput& input) {
-  return {input.get_source(), load_big_u64(&input.bytes[DigestInput::kUpperLayerOffset])};
+  return {load_big_u64(&input.bytes[DigestInput::kUpperLayerOffset]), input.get_source()};
 }
 
 // Sorted. A SYN can be a sample twice: in one round without its outcome, and in the next with it.

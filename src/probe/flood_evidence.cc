@@ -81,11 +81,14 @@ HandshakeEvidence FloodEvidence::judge_handshakes(const TrafficFilter& filter) c
   const TimePoint end = tracker.get_known_through();
   std::vector<std::pair<TimePoint, bool>> outcomes;
   std::set<std::optional<uint16_t>> served_ports;
-  tracker.visit_handshakes(end - kHandshakeWindow, end, [&](const RetainedSample& syn) {
-    if (!syn.matches(filter)) return;
-    outcomes.emplace_back(syn.sample.time, syn.is_completed);
-    if (syn.is_completed) served_ports.insert(syn.sample.input.get_destination_port());
-  });
+  tracker.visit_handshakes(
+      end - kHandshakeWindow, end,
+      [&](const RetainedSample& syn) {
+        if (!syn.matches(filter)) return;
+        outcomes.emplace_back(syn.sample.time, syn.is_completed);
+        if (syn.is_completed) served_ports.insert(syn.sample.input.get_destination_port());
+      },
+      find_sample_partition(filter.destination));
   if (outcomes.size() < kMinHandshakeCount) return HandshakeEvidence::kNone;
   const auto get_incomplete_fraction = [&] {
     return double(std::ranges::count(outcomes, false, &std::pair<TimePoint, bool>::second)) /

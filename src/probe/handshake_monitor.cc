@@ -83,7 +83,8 @@ HandshakeRates HandshakeMonitor::measure_rates(const TrafficFilter& filter, Dire
   std::array<SecondCount, kRetentionWindow / 1s> seconds{};
   HandshakeRates rates;
   tracker.visit_handshakes(
-      known_through - kRetentionWindow, known_through, [&](const RetainedSample& syn) {
+      known_through - kRetentionWindow, known_through,
+      [&](const RetainedSample& syn) {
         const AddressKey server = get_destination_key(syn.sample.input);
         if (!range.contains({server, server})) return;
         const double weight = 1 / syn.probability;
@@ -97,7 +98,8 @@ HandshakeRates HandshakeMonitor::measure_rates(const TrafficFilter& filter, Dire
         if (syn.sample.time <= start || syn.sample.time > end) return;
         if (syn.matches(filter)) rates.answered_pps += weight;
         if (syn.is_completed) rates.completed_pps += weight * tracker.get_completion_factor();
-      });
+      },
+      find_sample_partition(filter.destination));
   rates.known_time = tracker.get_known_time(start, end);
   const double known_s = to_seconds(tracker.get_sampled_time(start, end));
   for (double* pps : {&rates.answered_pps, &rates.completed_pps}) {

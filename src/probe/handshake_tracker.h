@@ -54,9 +54,12 @@ class HandshakeTracker {
   std::vector<VerifiedClient> take_verified_clients() { return std::exchange(clients_, {}); }
 
   // Calls visit(const RetainedSample&) for each sampled SYN of (start, end] with a known outcome.
-  void visit_handshakes(TimePoint start, TimePoint end, const auto& visit) const {
-    history_.visit_samples(start, end, visit);
+  // See SampleHistory for `partition`.
+  void visit_handshakes(TimePoint start, TimePoint end, const auto& visit,
+                        std::optional<uint8_t> partition = std::nullopt) const {
+    history_.visit_samples(start, end, visit, partition);
     for (const JoinedSyn& handshake : recent_) {
+      if (partition && get_sample_partition(handshake.syn.sample.input) != *partition) continue;
       const TimePoint time = handshake.syn.sample.time;
       if (start < time && time <= end && is_known(handshake)) visit(handshake.syn);
     }

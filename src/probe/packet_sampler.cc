@@ -134,9 +134,12 @@ void PacketSampler::poll_query(std::list<PendingQuery>::iterator pending) {
   DrawnSamples drawn{query.after.time, has_ended ? *query.before : latest_end};
   if (query.max_count > 0) {
     SampleCandidates candidates(query.max_count);
-    visit_samples(query.direction, drawn.start, drawn.end, [&](const RetainedSample& retained) {
-      if (retained.matches(query.filter)) candidates.add_sample(retained);
-    });
+    visit_samples(
+        query.direction, drawn.start, drawn.end,
+        [&](const RetainedSample& retained) {
+          if (retained.matches(query.filter)) candidates.add_sample(retained);
+        },
+        find_sample_partition(query.filter.destination));
     drawn.samples = candidates.take_samples();
     drawn.offered_count = std::llround(candidates.get_offered_count());
   }

@@ -57,9 +57,11 @@ class PacketSampler final : public SampleProvider {
   // least recently requested one.
   Result<> draw_samples(SampleQuery query, Callback on_done);
 
-  // Calls visit(const RetainedSample&) for each sample that was recorded in (start, end].
-  void visit_samples(Direction direction, TimePoint start, TimePoint end, const auto& visit) const {
-    histories_[direction].visit_samples(start, end, visit);
+  // Calls visit(const RetainedSample&) for each sample that was recorded in (start, end]. With a
+  // `partition`, it may omit those of the others.
+  void visit_samples(Direction direction, TimePoint start, TimePoint end, const auto& visit,
+                     std::optional<uint8_t> partition = std::nullopt) const {
+    histories_[direction].visit_samples(start, end, visit, partition);
     if (end < slice_start_) return;
     recorders_.visit_recordings(direction, [&](const Recording& recording) {
       for (const RetainedSample& retained : recording.sample_ring.get_samples()) {

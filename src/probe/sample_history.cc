@@ -3,9 +3,17 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 namespace bifrost {
+
+std::optional<uint8_t> find_sample_partition(const Prefix& destination) {
+  if (destination.length < destination.address.get_bit_count()) return std::nullopt;
+  uint8_t partition = 0;
+  for (const uint8_t byte : destination.address.get_bytes()) partition ^= byte;
+  return partition;
+}
 
 void SampleCandidates::add_sample(const RetainedSample& retained) {
   offered_count_ += 1 / retained.probability;
@@ -40,6 +48,23 @@ size_t find_fair_share(std::span<const size_t> counts, size_t capacity) {
     capacity -= sorted[index];
   }
   return SIZE_MAX;
+}
+
+std::span<const SampleHistory::IndexEntry> SampleHistory::Slice::find_partition(
+    uint8_t partition) const {
+  if (index.size() != samples.size()) {
+    std::array<uint32_t, kSamplePartitionCount + 1> offsets{};
+    for (const RetainedSample& retained : samples)
+      ++offsets[get_sample_partition(retained.sample.input) + 1];
+    std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
+    index = std::vector<IndexEntry>(samples.size());
+    for (uint32_t position = 0; position < samples.size(); ++position) {
+      const uint8_t own = get_sample_partition(samples[position].sample.input);
+      index[offsets[own]++] = {own, position};
+    }
+  }
+  return std::ranges::equal_range(index, uint32_t{partition}, {},
+                                  [](IndexEntry entry) -> uint32_t { return entry.partition; });
 }
 
 void SampleHistory::add_slice(std::vector<RetainedSample> samples, Duration duration) {

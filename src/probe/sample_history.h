@@ -25,6 +25,9 @@ inline constexpr size_t kSamplePartitionCount = 256;
   return uint8_t(folded ^ folded >> 8);
 }
 
+// Returns the partition of a single address, and nullopt for a shorter prefix.
+std::optional<uint8_t> find_sample_partition(const Prefix& destination);
+
 struct RetainedSample {
   Sample sample;
   float rank = 0;  // Uniform in (0, 1). The packet is retained while this is at most `probability`.
@@ -76,12 +79,20 @@ class SampleHistory {
   void expire_samples(TimePoint now, Duration retention);
 
   // Calls visit(const RetainedSample&) for each sample that was recorded in (start, end].
-  void visit_samples(TimePoint start, TimePoint end, const auto& visit) const {
+  // With a `partition`, it visits only that one, whose cost does not depend on the other incidents.
+  void visit_samples(TimePoint start, TimePoint end, const auto& visit,
+                     std::optional<uint8_t> partition = std::nullopt) const {
+    const auto visit_if_within = [&](const RetainedSample& retained) {
+      if (start < retained.sample.time && retained.sample.time <= end) visit(retained);
+    };
     for (const Slice& slice : slices_) {
       if (slice.last_time <= start || slice.first_time > end) continue;
-      for (const RetainedSample& retained : slice.samples) {
-        if (start < retained.sample.time && retained.sample.time <= end) visit(retained);
+      if (!partition) {
+        std::ranges::for_each(slice.samples, visit_if_within);
+        continue;
       }
+      for (const IndexEntry entry : slice.find_partition(*partition))
+        visit_if_within(slice.samples[entry.sample_index]);
     }
   }
   bool has_samples_since(TimePoint time) const {
@@ -89,12 +100,21 @@ class SampleHistory {
   }
 
  private:
+  struct IndexEntry {
+    uint32_t partition : 8;
+    uint32_t sample_index : 24;
+  };
+
   struct Slice {
     TimePoint first_time;
     TimePoint last_time;
     Duration duration{};
     std::vector<RetainedSample> samples;
     bool is_thinned = false;
+    // Sorted. Built on first use, and again once thinning has removed samples.
+    mutable std::vector<IndexEntry> index;
+
+    std::span<const IndexEntry> find_partition(uint8_t partition) const;
   };
 
   static void thin_slice(Slice& slice);

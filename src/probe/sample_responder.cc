@@ -102,9 +102,12 @@ wire::HandshakeReport SampleResponder::build_handshake_report(const TrafficFilte
   HandshakeMonitor& handshakes = sampler_.get_handshakes();
   handshakes.update_trackers();
   SampleCandidates candidates(std::min(max_count, kMaxSamplesPerQuery));
-  handshakes.get_tracker(direction).visit_handshakes(start, end, [&](const RetainedSample& syn) {
-    if (syn.matches(filter)) candidates.add_sample(syn);
-  });
+  handshakes.get_tracker(direction).visit_handshakes(
+      start, end,
+      [&](const RetainedSample& syn) {
+        if (syn.matches(filter)) candidates.add_sample(syn);
+      },
+      find_sample_partition(filter.destination));
   const std::vector<RetainedSample> samples = candidates.take_samples();
   wire::HandshakeReport report;
   encode_samples(samples, end, report);
