@@ -6,38 +6,17 @@
 
 #include "common/log_throttle.h"
 #include "rpc/flush_scheduler.h"
-#include "rpc/heartbeat_schedule.h"
 #include "rpc/inbound_handshakes.h"
-#include "rpc/peer_dialer.h"
 #include "rpc/revocation_exchange.h"
 #include "rpc/transport_metrics.h"
+#include "rpc/transport_peers.h"
 
 namespace bifrost {
 namespace {
 
-// Clocks drift apart without heartbeats.
-constexpr Duration kMaxOneWayDuration = 15min;
 constexpr Duration kWarningInterval = 5s;
 // A peer ignores a list that arrives before the roster with its CA.
 constexpr Duration kRevocationResendInterval = 30s;
-
-// Beyond the total, a peer can queue only the reserved amount, so that slow peers cannot block
-// sending to the others.
-constexpr size_t kMaxTotalQueuedBytes = 256 << 20;
-constexpr size_t kReservedQueuedBytes = FlushScheduler::kMaxUnflushedBytes;
-
-using ConnectionPointer = std::shared_ptr<PeerConnection>;
-
-struct Peer {
-  std::optional<Endpoint> address;  // Absent for a manager accepted by a probe or an enforcer.
-  ConnectionPointer connection;     // Established.
-  // Has missed its heartbeats, but may still work in one direction. Only without `connection`.
-  ConnectionPointer one_way_connection;
-  std::unique_ptr<PeerDialer> dialer;  // Null if the peer dials.
-  HeartbeatSchedule::PeerState heartbeat;
-  std::optional<TimePoint> last_reply_time;
-  std::string last_error;
-};
 
 class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner {
  public:
@@ -84,17 +63,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
 
   std::optional<PeerStatus> get_peer_status(const NodeId& node) const override {
     const auto peer = peers_.find(node);
-    if (peer == peers_.end() || !peer->second.connection) return std::nullopt;
-    const TimePoint now = loop_.now();
-    PeerStatus status =
-        peer->second.connection->get_peer_clock().get_estimate(now, loop_.wall_now());
-    status.is_responsive = heartbeats_.get_overdue_time(*peer->second.connection,
-                                                        peer->second.heartbeat, now) <= Duration(0);
-    status.reply_age = now - peer->second.last_reply_time.value_or(now);
-    status.protocol_revision = peer->second.connection->get_peer_protocol_revision();
-    status.ping_age = peer->second.connection->get_ping_age();
-    status.overload_allowance = heartbeats_.get_overload_allowance(*peer->second.connection);
-    return status;
+    return peer == peers_.end() ? std::nullopt : peer->second.get_status(heartbeats_, loop_);
   }
 
   void set_peers(const PeerAddresses& addresses) override {
@@ -102,7 +71,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     std::vector<std::string> hosts;
     for (const auto& [node, address] : addresses) {
       if (node == get_local_node()) continue;
-      Peer& peer = peers_[node];
+      TransportPeer& peer = peers_[node];
       peer.address = address;
       if (!is_dialed(node)) hosts.push_back(address.host);
       if (!is_dialed(node)) continue;
@@ -114,7 +83,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     std::erase_if(peers_, [](const auto& entry) {
       return !entry.second.address && !entry.second.connection;
     });
-    for (const ConnectionPointer& connection : list_established_connections()) {
+    for (const ConnectionPointer& connection : list_established_connections(peers_)) {
       close_if_revoked(*connection);
     }
   }
@@ -131,7 +100,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     }
     if (credentials.node.certificate != credentials_.node.certificate) {
       BIFROST_ASSIGN(context_, make_tls_context(credentials.node));
-      for (const ConnectionPointer& connection : list_established_connections()) {
+      for (const ConnectionPointer& connection : list_established_connections(peers_)) {
         connection->send_certificate_update(credentials.node);
       }
     }
@@ -151,7 +120,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     if (!revocations_.add_list(list)) return;
     spdlog::info("applied a revocation list with {} certificates", list.serial_numbers.size());
     if (is_own_certificate_revoked()) spdlog::error("this node's certificate is revoked");
-    for (const ConnectionPointer& connection : list_established_connections()) {
+    for (const ConnectionPointer& connection : list_established_connections(peers_)) {
       revocation_exchange_.send_list(*connection, list);
       close_if_revoked(*connection);
     }
@@ -182,7 +151,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
  private:
   bool send_message(const ConnectionPointer& connection, const wire::Envelope& message) {
     if (!connection) return false;
-    if (!has_queue_capacity(*connection) || !connection->queue_message(message)) {
+    if (!has_queue_capacity(peers_, *connection) || !connection->queue_message(message)) {
       metrics_.refused_sends.Increment();
       log_throttled_warning(fmt::format("cannot send {} bytes to {} with {} bytes queued",
                                         message.ByteSizeLong(), connection->get_peer().node,
@@ -262,7 +231,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
       return;
     }
     const NodeId node = connection.get_dialed_node().value_or(connection.get_peer().node);
-    Peer& peer = peers_.at(node);
+    TransportPeer& peer = peers_.at(node);
     if (peer.one_way_connection.get() == &connection) {
       peer.one_way_connection = nullptr;
     } else if (peer.connection.get() == &connection) {
@@ -279,7 +248,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   void disconnect_peer(const NodeId& node, const std::string& cause) {
     metrics_.disconnections.Increment();
     spdlog::warn("disconnected from {}: {}", node, cause);
-    Peer& peer = peers_.at(node);
+    TransportPeer& peer = peers_.at(node);
     peer.connection = nullptr;
     peer.last_error = cause;
     if (!peer.address) {
@@ -326,7 +295,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     TrustedMembers members = other_members_;
     members[get_local_node().asn] = credentials_.ca_certificates;
     trust_store_.set_members(std::move(members));
-    for (const ConnectionPointer& connection : list_established_connections()) {
+    for (const ConnectionPointer& connection : list_established_connections(peers_)) {
       connection->apply_pending_certificate();
       close_if_revoked(*connection);
     }
@@ -340,16 +309,6 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
         });
     if (!result) connection.close(result.error().message);
     return !result;
-  }
-
-  // A copy, because closing a connection runs handlers that may change peers_.
-  std::vector<ConnectionPointer> list_established_connections() const {
-    std::vector<ConnectionPointer> connections;
-    for (const auto& [node, peer] : peers_) {
-      if (peer.connection) connections.push_back(peer.connection);
-      if (peer.one_way_connection) connections.push_back(peer.one_way_connection);
-    }
-    return connections;
   }
 
   ConnectionPointer start_connection(std::optional<NodeId> dialed_node,
@@ -393,7 +352,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
       peer->second.connection->close("the peer opened a new connection");
     }
     if (close_if_revoked(connection)) return;  // The roster may have changed during the handshake.
-    Peer& peer = peers_[node];
+    TransportPeer& peer = peers_[node];
     peer.connection = connection.shared_from_this();
     if (node.asn != get_local_node().asn) connection.set_with_other_member();
     peer.one_way_connection = nullptr;
@@ -408,22 +367,12 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     dispatch_connection_change(node, true);
   }
 
-  bool has_queue_capacity(const PeerConnection& connection) const {
-    if (connection.get_queued_bytes() < kReservedQueuedBytes) return true;
-    if (connection.is_queue_full()) return false;
-    size_t total_bytes = 0;
-    for (const auto& [node, peer] : peers_) {
-      if (peer.connection) total_bytes += peer.connection->get_queued_bytes();
-    }
-    return total_bytes < kMaxTotalQueuedBytes;
-  }
-
   // One timer serves all connections, so an idle process wakes once per interval.
   void run_tick() {
     heartbeats_.start_tick();
     tick_timer_ = loop_.schedule_coalesced(heartbeats_.get_tick_interval(), [this] { run_tick(); });
     // Closing runs handlers that may change peers_.
-    for (const ConnectionPointer& connection : check_peers()) {
+    for (const ConnectionPointer& connection : check_peers(peers_, heartbeats_, loop_.wall_now())) {
       if (!connection->is_closed() && !close_if_revoked(*connection)) {
         handle_heartbeat_timeout(connection);
       }
@@ -433,35 +382,6 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     for (const auto& [node, peer] : peers_) {
       if (peer.connection) revocation_exchange_.send_all_lists(*peer.connection);
     }
-  }
-
-  // Updates the gauges. Returns the connections that have timed out or whose certificate has
-  // expired; other causes of revocation are checked when the roster or the credentials change.
-  std::vector<ConnectionPointer> check_peers() {
-    const TimePoint now = heartbeats_.get_tick_time();
-    const WallTime wall_now = loop_.wall_now();
-    std::vector<ConnectionPointer> failed_connections;
-    int connected_count = 0;
-    int responsive_count = 0;
-    for (const auto& [node, peer] : peers_) {
-      if (peer.one_way_connection && (now - *peer.last_reply_time > kMaxOneWayDuration ||
-                                      wall_now > peer.one_way_connection->get_peer().expiry_time)) {
-        failed_connections.push_back(peer.one_way_connection);
-      }
-      if (!peer.connection) continue;
-      const Duration overdue_time =
-          heartbeats_.get_overdue_time(*peer.connection, peer.heartbeat, now);
-      if (overdue_time > heartbeats_.get_disconnect_delay() ||
-          wall_now > peer.connection->get_peer().expiry_time) {
-        failed_connections.push_back(peer.connection);
-        continue;
-      }
-      ++connected_count;
-      if (overdue_time <= 0s) ++responsive_count;
-    }
-    metrics_.connected_peers.Set(connected_count);
-    metrics_.unavailable_peers.Set(static_cast<double>(peers_.size()) - responsive_count);
-    return failed_connections;
   }
 
   void send_heartbeats() {
@@ -490,7 +410,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   std::unique_ptr<TcpListener> listener_;
   std::unique_ptr<DatagramPort> datagram_port_;  // Of a manager. Outlives the connections.
   InboundHandshakes inbound_handshakes_{loop_};
-  std::map<NodeId, Peer> peers_;
+  TransportPeers peers_;
   FlushScheduler flush_scheduler_{loop_};
   HeartbeatSchedule heartbeats_{loop_, get_local_node()};
   Timer tick_timer_;
