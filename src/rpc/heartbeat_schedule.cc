@@ -8,6 +8,10 @@ namespace bifrost {
 namespace {
 
 constexpr Duration kManagerHeartbeatInterval = 500ms;
+// Heartbeats to neighbors are most of an idle manager's work, and a large alliance's hubs have
+// hundreds. A request detects a silent neighbor by itself.
+constexpr size_t kMinLargeAllianceMemberCount = 100;
+constexpr uint32_t kFirstRevisionWithExtensions = 2;
 // There are many more probes than managers, and none has a replica to fail over to.
 constexpr Duration kDefaultHeartbeatInterval = 3s;
 // An unresponsive peer is redialed after this time, because TCP's retransmission backoff would
@@ -42,15 +46,24 @@ void HeartbeatSchedule::record_round_trip(PeerState& peer) const {
   peer.last_round_trip_run_time = get_run_time(loop_.now());
 }
 
-// Heartbeats to neighbors are most of an idle manager's work. Under overload they may use a third
-// of the allowance that the previous one has announced.
+Duration HeartbeatSchedule::choose_interval_extension(const PeerConnection& connection) const {
+  const bool is_extended = member_count_ >= kMinLargeAllianceMemberCount &&
+                           connection.get_peer().node.asn != local_node_.asn &&
+                           connection.get_peer_protocol_revision() >= kFirstRevisionWithExtensions;
+  return is_extended ? PeerConnection::kMaxIntervalExtension : 0s;
+}
+
+// Under overload, heartbeats to neighbors may also use a third of the allowance that the previous
+// one has announced.
 bool HeartbeatSchedule::is_heartbeat_due(const PeerConnection& connection,
                                          const PeerState& peer) const {
   const NodeId& node = connection.get_peer().node;
   const bool is_extended = node.asn != local_node_.asn;
   const Duration extension =
       is_extended ? compute_overload_allowance(connection.get_sent_scheduling_delay()) / 3 : 0s;
-  return is_tick_of(get_heartbeat_interval(node.role) + extension, peer.phase);
+  return is_tick_of(
+      get_heartbeat_interval(node.role) + connection.get_interval_extension() + extension,
+      peer.phase);
 }
 
 Duration HeartbeatSchedule::get_overload_allowance(const PeerConnection& connection) const {
@@ -64,7 +77,8 @@ Duration HeartbeatSchedule::get_overdue_time(const PeerConnection& connection,
                                              const PeerState& peer, TimePoint now) const {
   const Duration interval = get_heartbeat_interval(connection.get_peer().node.role);
   const Duration round_trip = connection.get_peer_clock().get_round_trip();
-  const Duration timeout = interval * 12 / 5 + std::min(round_trip, kMaxRoundTripAllowance) +
+  const Duration timeout = interval * 12 / 5 + connection.get_interval_extension() +
+                           std::min(round_trip, kMaxRoundTripAllowance) +
                            get_overload_allowance(connection);
   return get_run_time(now) - peer.last_round_trip_run_time - timeout;
 }

@@ -17,6 +17,7 @@ class HeartbeatSchedule {
       : loop_(loop), local_node_(std::move(local_node)) {}
 
   Duration get_tick_interval() const { return get_heartbeat_interval(Role::kManager); }
+  void set_member_count(size_t member_count) { member_count_ = member_count; }
   void start_tick();
   TimePoint get_tick_time() const { return tick_time_; }
   // True in one tick per `period`.
@@ -26,6 +27,8 @@ class HeartbeatSchedule {
   PeerState add_peer(const NodeId& node);
   void record_round_trip(PeerState& peer) const;
   bool is_heartbeat_due(const PeerConnection& connection, const PeerState& peer) const;
+  // Returns what the next heartbeat of a dialer announces.
+  Duration choose_interval_extension(const PeerConnection& connection) const;
 
   Duration get_overload_allowance(const PeerConnection& connection) const;
   // Positive for an unresponsive peer.
@@ -40,6 +43,7 @@ class HeartbeatSchedule {
 
   AsioLoop& loop_;
   NodeId local_node_;
+  size_t member_count_ = 0;
   int64_t tick_count_ = 0;
   int64_t own_node_connection_count_ = 0;  // To probes and enforcers, since the start.
   TimePoint tick_time_;

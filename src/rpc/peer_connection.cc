@@ -61,10 +61,15 @@ void PeerConnection::send_heartbeat(bool expects_reply) {
   heartbeat.set_protocol_revision(kProtocolRevision);
   sent_scheduling_delay_ = loop_.get_scheduling_delay();
   heartbeat.set_scheduling_delay_ms(to_milliseconds(sent_scheduling_delay_));
+  if (dialed_node_) heartbeat.set_interval_extension_ms(to_milliseconds(interval_extension_));
   // A replica that misses heartbeats loses its incidents, so their delivery is checked at once.
   const bool is_periodic = is_with_other_member_ && unsent_frames_.empty() && !ping_time_;
   append_frame(FrameType::kHeartbeat, heartbeat, unsent_frames_);
   flush_frames(is_periodic);
+}
+
+void PeerConnection::check_delivery() {
+  if (stream_) stream_->check_delivery();
 }
 
 void PeerConnection::send_ping() {
@@ -166,6 +171,10 @@ Result<> PeerConnection::process_heartbeat(std::string_view payload) {
   BIFROST_ASSIGN(const bool is_round_trip, peer_clock_.add_heartbeat(heartbeat, loop_.now()));
   peer_protocol_revision_ = heartbeat.protocol_revision();
   peer_scheduling_delay_ = std::chrono::milliseconds(heartbeat.scheduling_delay_ms());
+  if (!dialed_node_) {
+    interval_extension_ =
+        std::min<Duration>(1ms * heartbeat.interval_extension_ms(), kMaxIntervalExtension);
+  }
   if (peer_protocol_revision_ >= kFirstDatagramRevision) BIFROST_TRY(enable_datagrams());
   if (heartbeat.expects_reply()) send_heartbeat(!peer_clock_.has_estimate());
   if (is_round_trip) {

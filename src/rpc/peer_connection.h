@@ -38,6 +38,8 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
     ~Owner() = default;
   };
 
+  static constexpr Duration kMaxIntervalExtension = 1500ms;
+
   // `dialed_node` is absent for an accepted stream.
   PeerConnection(EventLoop& loop, Owner& owner, SSL_CTX& context,
                  std::unique_ptr<PeerStream> stream, std::optional<NodeId> dialed_node);
@@ -56,6 +58,8 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   // Call once the peer is known to be another member's manager.
   void set_with_other_member() { is_with_other_member_ = true; }
   void send_heartbeat(bool expects_reply);
+  // See PeerStream::check_delivery().
+  void check_delivery();
   // Does nothing while an earlier ping is unanswered.
   void send_ping();
   // Proves possession of a renewed certificate. A peer that rejects it keeps using the old one.
@@ -80,6 +84,9 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   // From the latest heartbeat.
   Duration get_peer_scheduling_delay() const { return peer_scheduling_delay_; }
   uint32_t get_peer_protocol_revision() const { return peer_protocol_revision_; }
+  // Of the interval between heartbeats. The dialer sets it, and its heartbeats announce it.
+  Duration get_interval_extension() const { return interval_extension_; }
+  void set_interval_extension(Duration extension) { interval_extension_ = extension; }
   Duration get_sent_scheduling_delay() const { return sent_scheduling_delay_; }
 
  private:
@@ -106,6 +113,7 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   Duration peer_scheduling_delay_{};
   uint32_t peer_protocol_revision_ = 0;
   Duration sent_scheduling_delay_{};
+  Duration interval_extension_{};
   bool is_with_other_member_ = false;
   std::optional<TimePoint> ping_time_;  // Reset by any input.
   std::string received_frames_;

@@ -101,10 +101,15 @@ void PeerStream::write(std::string_view bytes) {
 }
 
 void PeerStream::write_periodic(std::string_view bytes) {
-  const TimePoint now = loop_.now();
-  if (port_ == nullptr || sends_datagrams(now)) return write(bytes);
+  if (port_ == nullptr || sends_datagrams(loop_.now())) return write(bytes);
   tcp_->write(bytes);
   outgoing_.append_bytes(bytes);
+  check_delivery();
+}
+
+void PeerStream::check_delivery() {
+  if (port_ == nullptr || !writes_to_tcp_ || is_update_scheduled_) return;
+  const TimePoint now = loop_.now();
   check_tcp(now);
   if (sends_datagrams(now)) request_update();
 }

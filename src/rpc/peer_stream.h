@@ -32,8 +32,10 @@ class PeerStream {
   void start(Handlers handlers);
   // May run on another thread while the loop waits for it.
   void write(std::string_view bytes);
-  // For periodic writes. Causes no wakeup, because the next write checks the delivery.
+  // For periodic writes. Causes no wakeup, because the next write or check_delivery() checks
+  // whether TCP has stalled.
   void write_periodic(std::string_view bytes);
+  void check_delivery();
   size_t get_queued_bytes() const;
 
   // Lets a stream that started on TCP use datagrams. Both ends pass the same `connection_id`.

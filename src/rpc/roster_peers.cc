@@ -42,6 +42,7 @@ void TlsTransport::apply_roster(const Roster& roster, PeerAddresses own_nodes,
       neighbors[asn] = neighbor.ca_certificates;
     }
   }
+  set_member_count(roster.get_members().size());
   set_peers(peers);
   set_trusted_members(neighbors);
 }

@@ -71,7 +71,8 @@ TlsSession::TlsSession(SSL_CTX& context, bool is_client, CertificateCheck check_
 
 Result<> TlsSession::decrypt(std::string_view ciphertext, std::string& plaintext) {
   input_ = ciphertext;
-  ERR_clear_error();
+  // Clearing even an empty queue touches 16 entries.
+  if (ERR_peek_error() != 0) ERR_clear_error();
   if (!is_established_) {
     if (const int status = SSL_do_handshake(ssl_.get()); status != 1) return check_status(status);
     BIFROST_TRY(check_protocol(*ssl_));

@@ -93,6 +93,10 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     update_trust_store();
   }
 
+  void set_member_count(size_t member_count) override {
+    heartbeats_.set_member_count(member_count);
+  }
+
   Result<> set_credentials(const TlsCredentials& credentials) override {
     BIFROST_ASSIGN(const NodeId node, verify_credentials(credentials, loop_.wall_now()));
     if (node != get_local_node()) {
@@ -386,9 +390,13 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
 
   void send_heartbeats() {
     for (const auto& [node, peer] : peers_) {
-      if (peer.connection && is_dialed(node) &&
-          heartbeats_.is_heartbeat_due(*peer.connection, peer.heartbeat)) {
+      if (!peer.connection) continue;
+      if (is_dialed(node) && heartbeats_.is_heartbeat_due(*peer.connection, peer.heartbeat)) {
+        peer.connection->set_interval_extension(
+            heartbeats_.choose_interval_extension(*peer.connection));
         peer.connection->send_heartbeat(true);
+      } else {
+        peer.connection->check_delivery();
       }
     }
   }

@@ -34,7 +34,10 @@ class TlsTransport : public Transport {
   // The local member's CAs always come from the credentials.
   virtual void set_trusted_members(const TrustedMembers& members) = 0;
 
-  // Calls both of the above for a manager: its peers are its replicas, its neighbors' managers and
+  // A manager of a large alliance sends fewer heartbeats to other members.
+  virtual void set_member_count(size_t member_count) = 0;
+
+  // Calls all of the above for a manager: its peers are its replicas, its neighbors' managers and
   // `own_nodes` (probes, enforcers, and replicas whose address differs from the roster's).
   // With `keeps_removed_replicas`, a connected replica that `roster` lacks stays a peer.
   void apply_roster(const Roster& roster, PeerAddresses own_nodes,

@@ -291,5 +291,20 @@ TEST_F(TlsTransportTest, OverloadedManagerSendsFewerHeartbeatsToNeighbor) {
   EXPECT_TRUE(acceptor_.is_responsive(kManagerA));
 }
 
+TEST_F(TlsTransportTest, LargeAllianceSendsFewerHeartbeatsAndStillDetectsAFrozenNeighbor) {
+  dialer_.transport->set_member_count(1000);
+  ASSERT_TRUE(connect_nodes(dialer_, acceptor_));
+  run_for(1s);
+  const double initial_write_count = metrics_.writes.Value();
+  const TimePoint start_time = loop_.now();
+  EXPECT_FALSE(run_until(
+      [&] { return !dialer_.is_responsive(kManagerB) || !acceptor_.is_responsive(kManagerA); },
+      4s));
+  EXPECT_LE(metrics_.writes.Value() - initial_write_count,
+            2 * ((loop_.now() - start_time) / 2s + 1));
+  std::erase(running_loops_, &dialer_.loop);
+  EXPECT_TRUE(run_until([&] { return !acceptor_.is_responsive(kManagerA); }));
+}
+
 }  // namespace
 }  // namespace bifrost
