@@ -9,6 +9,7 @@
 #include "manager/lag_answers.h"
 #include "packet/sample_batch.h"
 #include "profile/flooding_peers.h"
+#include "trace/member_outcome.h"
 #include "trace/validation.h"
 
 namespace bifrost {
@@ -22,7 +23,6 @@ constexpr Duration kMaxIncidentIdleTimeout = 1s;
 constexpr size_t kMaxSurveyedProbeCount = 64;
 // An answer waits this long for the limits that its query placed, so that it can report them.
 constexpr Duration kMaxPlacementWait = 50ms;
-constexpr Duration kMaxSummaryInterval = 500ms;
 
 wire::LookupRequest make_lookup_request(const IncomingRequest& request) {
   const wire::Query& query = request.request->query();
@@ -133,6 +133,8 @@ struct QueryResponder::PendingQuery {
   std::vector<const Link*> pending_links;     // Empty once the query is answered.
   std::vector<const Link*> lookup_links;      // Those of them whose lookup is about to be sent.
   std::optional<wire::LookupRequest> lookup;  // Built for the first probe that needs it.
+  size_t failed_link_count = 0;
+  std::map<ErrorCode, wire::LookupResponse> unknown_responses;
   Timer timer;
   Timer silence_timer;
   std::vector<Timer> placement_timers;
@@ -226,8 +228,9 @@ void QueryResponder::count_links(const IncomingRequest& request, const CountScop
     scope = std::make_shared<const QueryScope>(std::move(*value));
   }
   // Under overload, more incidents share each summary.
-  const Duration interval = std::max(get_summary_interval(*request.request, probed_link_count_),
-                                     std::min(overload_allowance / 2, query->idle_timeout / 4));
+  const Duration interval = std::max({get_summary_interval(*request.request, probed_link_count_),
+                                      std::min(overload_allowance / 2, query->idle_timeout / 4),
+                                      has_frequent_surveys() ? kMaxSummaryInterval : 0s});
   const TimePoint sufficient_end = get_sufficient_summary_end(request);
   for (const Link* link : std::vector(query->pending_links)) {
     LookupPruner& pruner = pruners_.at(link->id);
@@ -251,6 +254,8 @@ void QueryResponder::handle_verdict(const std::shared_ptr<PendingQuery>& query, 
     query->answer.set_is_scope_absent(false);
     query->pending_links.clear();
     send_answer(*query);
+  } else if (link->probe_names.size() <= 1 && !probes_.is_available(link->id)) {
+    finish_link(*query, link, probes_.record_failure(link->id, ErrorCode::kUnavailable));
   } else {
     query->lookup_links.push_back(link);
     // The verdicts for one probe's links arrive together, and their lookups then share a message.
@@ -293,6 +298,7 @@ void QueryResponder::handle_response(const std::shared_ptr<PendingQuery>& query,
 
 void QueryResponder::skip_silent_probes(PendingQuery& query) {
   for (const Link* link : std::vector(query.pending_links)) {
+    if (query.pending_links.empty()) return;
     if (!probes_.detect_silence(link->id)) continue;
     finish_link(query, link, probes_.record_failure(link->id, ErrorCode::kTimeout));
   }
@@ -303,6 +309,7 @@ void QueryResponder::schedule_expiry(PendingQuery& query) {
   query.timer = loop_.schedule(query.get_expiry_time() - loop_.now(), [this, &query] {
     if (loop_.now() < query.get_expiry_time()) return schedule_expiry(query);
     for (const Link* link : std::vector(query.pending_links)) {
+      if (query.pending_links.empty()) return;
       finish_link(query, link, probes_.record_failure(link->id, ErrorCode::kTimeout));
     }
   });
@@ -317,11 +324,28 @@ void QueryResponder::finish_link(PendingQuery& query, const Link* link,
   } else if (query.get_message().is_survey()) {
     query.answer.set_is_scope_absent(false);
   } else {
-    add_link_result(query.request, *link,
-                    make_unknown_response(query.get_message().samples(), response.error().code),
-                    query.answer);
+    add_failed_link(query, *link, response.error().code);
+    if (!query.reply) return;
   }
   if (query.pending_links.empty()) send_answer(query);
+}
+
+// The origin would discard an answer with too many unknown samples, as from a hub whose probe
+// process is late. After `busy`, it asks again later.
+void QueryResponder::add_failed_link(PendingQuery& query, const Link& link, ErrorCode cause) {
+  const wire::SampleBatch& samples = query.get_message().samples();
+  const size_t pair_count = ++query.failed_link_count * kDirections.size() * samples.ages_ms_size();
+  if (query.get_message().has_watch() && pair_count > kMaxLinkSamplePairCount) {
+    query.pending_links.clear();
+    query.timer.cancel();
+    query.silence_timer.cancel();
+    wire::Answer answer;
+    answer.set_busy_retry_after_ms(to_milliseconds(kOverloadRetryDelay));
+    return std::exchange(query.reply, nullptr)(std::move(answer));
+  }
+  const auto [response, is_new] = query.unknown_responses.try_emplace(cause);
+  if (is_new) response->second = make_unknown_response(samples, cause);
+  add_link_result(query.request, link, response->second, query.answer);
 }
 
 wire::EnforcementReport QueryResponder::build_report(const IncomingRequest& request) const {

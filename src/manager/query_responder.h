@@ -19,6 +19,9 @@ struct CountScope {
   std::optional<std::set<LinkId>> links;
 };
 
+// The longest that a query waits for the next summary request to a probe.
+inline constexpr Duration kMaxSummaryInterval = 500ms;
+
 class QueryResponder {
  public:
   using EnforcementReporter =
@@ -58,9 +61,12 @@ class QueryResponder {
   void schedule_expiry(PendingQuery& query);
   void finish_link(PendingQuery& query, const Link* link,
                    Result<wire::LookupResponse> response) const;
+  static void add_failed_link(PendingQuery& query, const Link& link, ErrorCode cause);
   wire::EnforcementReport build_report(const IncomingRequest& request) const;
   void send_answer(PendingQuery& query) const;
   void answer_surveys(PendingSurveys& pending);
+  // True in a burst of incidents. The surveys then keep every summary recent.
+  bool has_frequent_surveys() const;
   wire::SurveyVerdict get_absent_verdict() const;
   bool has_watch_results(const IncomingRequest& request) const;
 
@@ -74,6 +80,8 @@ class QueryResponder {
   std::vector<wire::ParallelLink> parallel_links_;
   std::map<LinkId, LookupPruner> pruners_;
   std::vector<LookupPruner*> probed_pruners_;  // Of the probed links of `links_`, in order.
+  // Of the latest unsigned surveys, oldest first.
+  std::array<TimePoint, 3> survey_times_{TimePoint::min(), TimePoint::min(), TimePoint::min()};
   TimePoint forwarded_query_time_ = TimePoint::min();  // Of the latest one.
 };
 

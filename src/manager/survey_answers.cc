@@ -7,7 +7,6 @@ namespace {
 
 // At most this many summary requests a second, and no more than one per probe and interval.
 constexpr Duration kSurveySummaryIntervalPerProbe = 500us;
-constexpr Duration kSurveySummaryInterval = 500ms;
 constexpr Duration kUrgentSurveySummaryInterval = 100ms;
 // After its interval and this time, a probe without a summary makes its member need the samples.
 constexpr Duration kSurveySummaryWait = 700ms;
@@ -28,15 +27,18 @@ void QueryResponder::handle_surveys(std::vector<IncomingSurvey> surveys) {
                       .start = TimePoint::max(),
                       .end = TimePoint::min(),
                       .traffic_start = TimePoint::max()};
-  Duration summary_interval = kSurveySummaryInterval;
+  Duration summary_interval = kMaxSummaryInterval;
   const TimePoint min_time = loop_.now() - kBucketLifetime;
   for (const IncomingSurvey& survey : pending->surveys) {
     const std::optional<QueryScope>& scope = pending->scopes.emplace_back(
         get_query_scope(survey.request.request->query(), survey.request.reference, false));
+    std::shift_left(survey_times_.begin(), survey_times_.end(), 1);
+    survey_times_.back() = loop_.now();
     if (!scope || scope->traffic_start <= min_time) continue;
     interval.traffic_start = std::min(interval.traffic_start, scope->traffic_start);
     interval.end = std::max(interval.end, scope->end);
-    if (survey.is_urgent) summary_interval = kUrgentSurveySummaryInterval;
+    if (survey.is_urgent && !has_frequent_surveys())
+      summary_interval = kUrgentSurveySummaryInterval;
   }
   if (interval.end == TimePoint::min() || probed_link_count_ == 0) return answer_surveys(*pending);
   // An earlier gap must not end the wait for the surveys that it does not concern.
@@ -45,7 +47,7 @@ void QueryResponder::handle_surveys(std::vector<IncomingSurvey> surveys) {
   const Duration allowance = compute_overload_allowance(loop_.get_scheduling_delay());
   summary_interval =
       std::clamp<Duration>(kSurveySummaryIntervalPerProbe * int64_t(probed_link_count_),
-                           summary_interval, kSurveySummaryInterval);
+                           summary_interval, kMaxSummaryInterval);
   pending->timer = loop_.schedule(summary_interval + kSurveySummaryWait + allowance,
                                   [this, &batch = *pending] { answer_surveys(batch); });
   pending->pending_link_count = probed_link_count_;
@@ -55,6 +57,10 @@ void QueryResponder::handle_surveys(std::vector<IncomingSurvey> surveys) {
       if (--pending->pending_link_count == 0) answer_surveys(*pending);
     });
   }
+}
+
+bool QueryResponder::has_frequent_surveys() const {
+  return survey_times_.front() > loop_.now() - 2 * kMaxSummaryInterval;
 }
 
 void QueryResponder::answer_surveys(PendingSurveys& pending) {

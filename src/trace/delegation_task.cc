@@ -19,8 +19,10 @@ constexpr size_t kMaxSmallRequestBytes = 10'000;
 // therefore repeated for this many round trips, each plus kPingDelay.
 constexpr int kRepeatedPingCount = 8;
 
+// In a burst, pings and their checks would cause more wakeups than the queries do.
 bool is_urgent(const VerifiedRequest& request) {
-  return request.priority <= wire::PRIORITY_FIRST_ROUND && !follows_matches(request);
+  return request.priority <= wire::PRIORITY_FIRST_ROUND && !follows_matches(request) &&
+         !request.is_in_burst;
 }
 
 bool is_large(const wire::Envelope& envelope) {
@@ -191,7 +193,7 @@ std::optional<uint64_t> DelegationTask::send_to_peer(const NodeId& peer,
                                                      const std::vector<Asn>& targets) {
   const auto status = context_.transport.get_peer_status(peer);
   if (!status) return std::nullopt;
-  if (carries_first_limits(request_) || (is_urgent(request_) && is_large(envelope_))) {
+  if (is_urgent(request_) && (carries_first_limits(request_) || is_large(envelope_))) {
     send_ping(peer);
   }
   const uint64_t id = prepare_delegation(*status, targets);

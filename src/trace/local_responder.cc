@@ -106,13 +106,14 @@ void LocalResponder::start_execution(ExecutionId id) {
                   [this, id](wire::Answer answer) { complete_execution(id, std::move(answer)); });
 }
 
-void LocalResponder::fail_execution(ExecutionId id, wire::FailureReason reason) {
+void LocalResponder::fail_execution(ExecutionId id, wire::FailureReason reason,
+                                    Duration retry_delay) {
   Execution& execution = executions_.at(id);
   MemberFailure failure{.asn = local_asn_, .reason = reason};
   if (reason == wire::FAILURE_REASON_BUSY) {
     static FaultCounter busy_requests("requests_busy_total", "Requests answered with busy.");
     busy_requests.record(loop_, "busy: rejected a request from {}", execution.request.origin);
-    failure.retry_after = kBusyRetryDelay;
+    failure.retry_after = retry_delay;
     execution_counter_.remove_execution(execution.request);
   }
   const auto callbacks = std::move(execution.callbacks);
@@ -125,7 +126,11 @@ void LocalResponder::complete_execution(ExecutionId id, wire::Answer answer) {
   const auto entry = executions_.find(id);
   if (entry == executions_.end() || entry->second.answer) return;
   // A neighbor does not read answers, so only a failure makes it try another replica.
-  if (answer.has_busy_retry_after_ms()) return fail_execution(id, wire::FAILURE_REASON_BUSY);
+  if (answer.has_busy_retry_after_ms()) {
+    return fail_execution(
+        id, wire::FAILURE_REASON_BUSY,
+        std::max(kBusyRetryDelay, clamp_retry_delay(answer.busy_retry_after_ms())));
+  }
   Execution& execution = entry->second;
   VerifiedRequest& request = execution.request;
 

@@ -47,7 +47,8 @@ class LocalResponder {
 
   Execution* find_duplicate(const VerifiedRequest& request);
   void start_execution(ExecutionId id);
-  void fail_execution(ExecutionId id, wire::FailureReason reason);
+  void fail_execution(ExecutionId id, wire::FailureReason reason,
+                      Duration retry_delay = kBusyRetryDelay);
   void complete_execution(ExecutionId id, wire::Answer answer);
   void erase_execution(ExecutionId id);
   void evict_answers();

@@ -13,6 +13,7 @@ constexpr size_t kMinForwardedMatchCount = 4;
 // No limit waits for an outcome, so those of one interval share a message.
 constexpr Duration kOutcomeAlignment = 20ms;
 constexpr Duration kArrivalWindow = 2s;
+constexpr size_t kMinBurstRequestCount = 2;
 // Beyond this, requests are answered but not forwarded.
 constexpr size_t kMaxForwardedRequestCount = 16384;
 // A late probe process makes all of a hub's links unknown. The survey is then far cheaper than
@@ -47,7 +48,7 @@ void MatchForwarder::add_request(VerifiedRequest& request, const wire::Signed& m
                                  Source source) {
   if (entries_.size() >= kMaxForwardedRequestCount || entries_.contains(request.hash)) return;
   const TimePoint now = context_.loop.now();
-  count_recent_requests();
+  request.is_in_burst = count_recent_requests() >= kMinBurstRequestCount;
   arrival_times_.push_back(now);
   Entry& entry = entries_[request.hash];
   entry.request_hash = request.hash;

@@ -16,6 +16,10 @@ namespace {
 // Without a tag for this long, the missing members are probably behind a frozen manager.
 constexpr Duration kMaxSurveySilence = 1500ms;
 constexpr Duration kMaxUrgentSurveySilence = 600ms;
+// A signed survey of this many silent members would add to the overload that may be the cause. They
+// get a second unsigned attempt, and are awaited until the deadline.
+constexpr size_t kMinAwaitedMemberCount = 64;
+constexpr uint32_t kMaxSurveyAttemptCount = 2;
 // Covers rounding, and the drift of two clocks during a survey.
 constexpr Duration kSurveyAgeMargin = 5ms;
 constexpr size_t kSurveyNonceWordCount = 2;
@@ -82,63 +86,115 @@ void SurveyService::start_survey(wire::Query query, SurveyOptions options,
   wire::SurveyDelegation delegation;
   delegation.set_question(question.SerializeAsString());
   if (delegation.question().size() > kMaxSurveyQuestionBytes) return on_done();
-  const Asn local_asn = context_.get_local_asn();
-  OpenSurvey survey{
-      .hash = hash_question(delegation.question()),
-      .tree = encode_survey_tree(
-          context_.graph->find_routes(local_asn, options.targets, context_.compute_route_costs()),
-          local_asn, options.targets),
-      .is_urgent = options.is_urgent,
-      .deadline = now + timeout,
-      .progress_time = now,
-      .on_verdict = std::move(on_verdict),
-      .on_done = std::move(on_done)};
-  const SurveyTree tree{survey.tree};
-  for (size_t index = 0; index < tree.get_member_count(); ++index) {
-    survey.is_pending.push_back(tree.is_target(index));
-    survey.pending_count += tree.is_target(index) ? 1 : 0;
-  }
-  if (survey.pending_count == 0 || timeout <= 0s) return survey.on_done();
-
-  const uint32_t id = next_id_++;
-  delegation.set_branch_id(id);
-  delegation.mutable_tree()->Add(survey.tree.begin(), survey.tree.end());
+  if (options.targets.empty() || timeout <= 0s) return on_done();
   delegation.set_is_urgent(options.is_urgent);
-  surveys_.emplace(id, std::move(survey));
-  relay_.start_survey(delegation);
+  const uint32_t id = std::exchange(next_id_, next_id_ + kMaxSurveyAttemptCount);
+  OpenSurvey& survey = surveys_[id];
+  survey.hash = hash_question(delegation.question());
+  survey.delegation = std::move(delegation);
+  survey.targets = std::move(options.targets);
+  survey.pending_count = survey.targets.size();
+  survey.is_pending.assign(survey.pending_count, true);
+  survey.deadline = now + timeout;
+  survey.on_verdict = std::move(on_verdict);
+  survey.on_done = std::move(on_done);
+  send_attempt(id, context_.compute_route_costs());
   check_timeout(id);
+}
+
+bool SurveyService::OpenSurvey::remove_pending(Asn asn) {
+  const auto target = std::ranges::lower_bound(targets, asn);
+  if (target == targets.end() || *target != asn || !is_pending[target - targets.begin()])
+    return false;
+  is_pending[target - targets.begin()] = false;
+  --pending_count;
+  return true;
+}
+
+std::vector<Asn> SurveyService::OpenSurvey::list_pending() const {
+  std::vector<Asn> asns;
+  for (size_t index = 0; index < targets.size(); ++index) {
+    if (is_pending[index]) asns.push_back(targets[index]);
+  }
+  return asns;
+}
+
+void SurveyService::send_attempt(uint32_t id, const RouteCosts& costs) {
+  OpenSurvey& survey = surveys_.at(id);
+  const Asn local_asn = context_.get_local_asn();
+  const std::vector<Asn> targets = survey.list_pending();
+  const RouteTree routes = context_.graph->find_routes(local_asn, targets, costs);
+  for (const Asn asn : targets) {
+    if (asn != local_asn && !routes.get_first_hop(asn)) survey.remove_pending(asn);
+  }
+  survey.delegation.set_branch_id(id + survey.trees.size());
+  const std::vector<uint32_t>& tree =
+      survey.trees.emplace_back(encode_survey_tree(routes, local_asn, targets));
+  survey.delegation.mutable_tree()->Assign(tree.begin(), tree.end());
+  survey.progress_time = context_.loop.now();
+  relay_.start_survey(survey.delegation);
+}
+
+// Avoids the root of each subtree from which no tag has come.
+void SurveyService::hedge_survey(uint32_t id) {
+  const OpenSurvey& survey = surveys_.at(id);
+  const SurveyTree tree{survey.trees.front()};
+  const std::vector<Asn> pending = survey.list_pending();
+  std::vector<size_t> answered_counts = {0};  // Before each index.
+  for (size_t index = 0; index < tree.get_member_count(); ++index) {
+    const bool has_answered =
+        tree.is_target(index) && !std::ranges::binary_search(pending, tree.get_asn(index));
+    answered_counts.push_back(answered_counts.back() + (has_answered ? 1 : 0));
+  }
+  RouteCosts costs = context_.compute_route_costs();
+  for (size_t index = 1; index < tree.get_member_count(); ++index) {
+    const size_t end = index + tree.get_subtree_size(index);
+    if (answered_counts[end] > answered_counts[index]) continue;
+    costs.relays[tree.get_asn(index)] += kSuspectRelayCost;
+    index = end - 1;
+  }
+  static auto& hedges = get_counter("surveys_hedged_total", "Unsigned surveys sent a second time.");
+  hedges.Increment();
+  send_attempt(id, costs);
 }
 
 // A shortage of CPU time lengthens the wait, because the signed survey would add to it.
 void SurveyService::check_timeout(uint32_t id) {
   OpenSurvey& survey = surveys_.at(id);
   EventLoop& loop = context_.loop;
-  const Duration max_silence = (survey.is_urgent ? kMaxUrgentSurveySilence : kMaxSurveySilence) +
-                               compute_overload_allowance(loop.get_scheduling_delay());
-  const Duration delay = std::min(survey.deadline, survey.progress_time + max_silence) - loop.now();
-  if (delay <= 0s) return finish_survey(id);
-  survey.timer = loop.schedule(delay, [this, id] { check_timeout(id); });
+  const TimePoint now = loop.now();
+  const Duration max_silence =
+      (survey.delegation.is_urgent() ? kMaxUrgentSurveySilence : kMaxSurveySilence) +
+      compute_overload_allowance(loop.get_scheduling_delay());
+  const bool is_silent = now >= survey.progress_time + max_silence;
+  if (now >= survey.deadline || survey.pending_count == 0 ||
+      (is_silent && survey.pending_count < kMinAwaitedMemberCount)) {
+    return finish_survey(id);
+  }
+  if (is_silent && survey.trees.size() < kMaxSurveyAttemptCount) hedge_survey(id);
+  const TimePoint check_time = (is_silent ? now : survey.progress_time) + max_silence;
+  survey.timer =
+      loop.schedule(std::min(survey.deadline, check_time) - now, [this, id] { check_timeout(id); });
 }
 
 void SurveyService::finish_survey(uint32_t id) {
   surveys_.extract(id).mapped().on_done();
 }
 
-void SurveyService::handle_tag(uint32_t id, uint32_t member_index, uint64_t tag) {
+void SurveyService::handle_tag(uint32_t branch_id, uint32_t member_index, uint64_t tag) {
+  const uint32_t attempt_index = branch_id % kMaxSurveyAttemptCount;
+  const uint32_t id = branch_id - attempt_index;
   const auto entry = surveys_.find(id);
   if (entry == surveys_.end()) return;
   OpenSurvey& survey = entry->second;
   survey.progress_time = context_.loop.now();
   if (survey.progress_time > survey.deadline) return finish_survey(id);
-  const SurveyTree tree{survey.tree};
-  const bool was_pending = survey.is_pending[member_index];
-  const size_t ended_count = tag == kNoSurveyTag ? tree.get_subtree_size(member_index) : 1;
-  for (size_t index = member_index; index < member_index + ended_count; ++index) {
-    survey.pending_count -= survey.is_pending[index] ? 1 : 0;
-    survey.is_pending[index] = false;
-  }
-  if (was_pending && tag != kNoSurveyTag) {
-    const Asn responder = tree.get_asn(member_index);
+  const SurveyTree tree{survey.trees[attempt_index]};
+  if (tag == kNoSurveyTag) {
+    for (size_t offset = 0; offset < tree.get_subtree_size(member_index); ++offset) {
+      survey.remove_pending(tree.get_asn(member_index + offset));
+    }
+  } else if (const Asn responder = tree.get_asn(member_index); survey.remove_pending(responder)) {
     if (const auto verdict = find_verdict(survey.hash, responder, tag)) {
       survey.on_verdict(responder, *verdict);
     }

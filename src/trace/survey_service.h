@@ -27,16 +27,21 @@ class SurveyService final : public Surveyor {
   using QuestionHash = std::array<uint8_t, 32>;
 
   struct OpenSurvey {
+    wire::SurveyDelegation delegation;  // Of the latest attempt.
     QuestionHash hash{};
-    std::vector<uint32_t> tree;
-    std::vector<bool> is_pending;  // By index in `tree`.
+    std::vector<std::vector<uint32_t>> trees;  // One per attempt.
+    std::vector<Asn> targets;                  // Sorted.
+    std::vector<bool> is_pending;              // By index in `targets`.
     size_t pending_count = 0;
-    bool is_urgent = false;
     TimePoint deadline;
     TimePoint progress_time;
     VerdictHandler on_verdict;
     std::function<void()> on_done;
     Timer timer;
+
+    // Returns false unless `asn` was pending.
+    bool remove_pending(Asn asn);
+    std::vector<Asn> list_pending() const;
   };
 
   static QuestionHash hash_question(std::string_view question);
@@ -45,7 +50,9 @@ class SurveyService final : public Surveyor {
 
   void handle_arrivals(std::vector<SurveyRelay::Arrival> arrivals);
   std::optional<IncomingSurvey> decode_arrival(SurveyRelay::Arrival& arrival);
-  void handle_tag(uint32_t id, uint32_t member_index, uint64_t tag);
+  void send_attempt(uint32_t id, const RouteCosts& costs);
+  void hedge_survey(uint32_t id);
+  void handle_tag(uint32_t branch_id, uint32_t member_index, uint64_t tag);
   std::optional<wire::SurveyVerdict> find_verdict(const QuestionHash& hash, Asn responder,
                                                   uint64_t tag);
   void check_timeout(uint32_t id);

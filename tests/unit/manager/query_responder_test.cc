@@ -85,14 +85,18 @@ class QueryResponderTest : public testing::Test {
     return lookup_count_ > previous_count;
   }
 
-  wire::SurveyVerdict run_unsigned_survey() {
+  IncomingRequest make_unsigned_survey() const {
     auto request = std::make_shared<wire::Request>();
     const Sample sample{build_digest_input({.destination = kVictim}), loop_.now()};
     *request->mutable_query()->mutable_samples() =
         encode_sample_batch({&sample, 1}, loop_.now(), 1s, 1s);
     request->mutable_query()->set_is_survey(true);
+    return {kAsn, request, {loop_.now()}};
+  }
+
+  wire::SurveyVerdict run_unsigned_survey() {
     std::optional<wire::SurveyVerdict> result;
-    responder_.handle_surveys({{.request = {kAsn, request, {loop_.now()}},
+    responder_.handle_surveys({{.request = make_unsigned_survey(),
                                 .reply = [&](wire::SurveyVerdict verdict) { result = verdict; }}});
     loop_.run_for(2s);
     return result.value();
@@ -505,6 +509,40 @@ TEST_F(QueryResponderTest, UnsignedSurveyNeedsSamplesWithoutASummary) {
   EXPECT_EQ(run_unsigned_survey(), wire::SURVEY_VERDICT_NEEDS_SAMPLES);
   network_.disconnect(kManager, kProbe);
   EXPECT_EQ(run_unsigned_survey(), wire::SURVEY_VERDICT_NEEDS_SAMPLES);
+}
+
+TEST_F(QueryResponderTest, FrequentSurveysShareTwoSummariesASecond) {
+  int reply_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    responder_.handle_surveys(
+        {{make_unsigned_survey(), true, [&](wire::SurveyVerdict) { ++reply_count; }}});
+    loop_.run_for(50ms);
+  }
+  loop_.run_for(1s);
+  EXPECT_EQ(reply_count, 100);
+  EXPECT_LE(summary_count_, 14);
+}
+
+TEST_F(QueryResponderTest, MemberIsBusyIfItsUnknownSamplesWouldInvalidateTheAnswer) {
+  std::vector<Link> links(129, {.probe = Endpoint{}});
+  for (size_t index = 0; index < links.size(); ++index) links[index].id = {std::to_string(index)};
+  const std::vector<Sample> samples(4096,
+                                    {build_digest_input({.destination = kVictim}), loop_.now()});
+  const auto request = std::make_shared<wire::Request>();
+  *request->mutable_query()->mutable_samples() = encode_sample_batch(samples, loop_.now(), 1s, 1s);
+  *request->mutable_query()->mutable_watch()->mutable_filter() =
+      to_wire(TrafficFilter{{kVictim, 32}});
+  std::vector<wire::Answer> answers;
+  for (; links.size() >= 128; links.pop_back()) {
+    probes_.set_links(links);
+    responder_.handle_query({kAsn, request, {loop_.now()}, loop_.now() + 3s},
+                            [&](const wire::Answer& answer) { answers.push_back(answer); });
+    loop_.run_for(3s);
+  }
+  ASSERT_EQ(answers.size(), 2);
+  EXPECT_TRUE(answers[0].has_busy_retry_after_ms());
+  EXPECT_EQ(answers[1].query().links_size(), 128);
+  EXPECT_TRUE(check_link_sample_pairs(answers[1].query(), samples.size()));
 }
 
 }  // namespace

@@ -147,6 +147,19 @@ TEST_F(MatchForwarderTest, FailsOverToAnotherReplica) {
   }
 }
 
+TEST_F(MatchForwarderTest, BurstFailsOverWithoutPings) {
+  for (int index = 0; index < 2; ++index) alliance_.start_request(make_forwarded_query());
+  alliance_.loop.run_for(500ms);
+  const int ping_count = alliance_.ping_count;
+  alliance_.partition_manager(make_manager_id(4, 0));
+  std::vector<std::shared_ptr<RequestResult>> results(8);
+  for (auto& result : results) result = alliance_.start_request(make_forwarded_query());
+  alliance_.loop.run_for(1s);
+  for (const auto& result : results) EXPECT_THAT(result->answered, ElementsAre(1, 2, 3, 4, 5));
+  // Each replica of a relay may have seen too few of the queries.
+  EXPECT_LT(alliance_.ping_count - ping_count, ping_count);
+}
+
 TEST_F(MatchForwarderTest, ReportsAFailedMemberBeforeTheTimeout) {
   for (const int index : {0, 1}) alliance_.partition_manager(make_manager_id(4, index));
   const RequestResult result = run_query();

@@ -160,6 +160,16 @@ TEST(SurveyServiceTest, EndsAtOnceBehindAKilledManagerAndLaterBehindAFrozenOne) 
   EXPECT_LT(killed.duration, 200ms);
 }
 
+TEST(SurveyServiceTest, ManyMembersBehindAFrozenHubGetASecondAttemptThroughAnother) {
+  Edges edges = {{1, 2}, {1, 3}};
+  for (uint32_t asn = 4; asn <= 100; ++asn) edges.insert(edges.end(), {{2, asn}, {3, asn}});
+  SurveyAlliance alliance(edges);
+  alliance.partition_manager(make_manager_id(2));
+  const SurveyResult result = alliance.run_survey();
+  EXPECT_EQ(result.verdicts.size(), 98);
+  EXPECT_FALSE(result.verdicts.contains(2));
+}
+
 TEST(SurveyServiceTest, UsesTheOtherReplica) {
   for (const int replica_index : {0, 1}) {
     SurveyAlliance alliance(kSurveyChain, 2);
