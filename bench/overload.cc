@@ -6,7 +6,6 @@
 #include <random>
 
 #include "bench/lab_runs.h"
-#include "lab/cluster/cpu_assignment.h"
 #include "lab/scenario/generator.h"
 
 namespace bifrost::bench {
@@ -17,6 +16,7 @@ using lab::Json;
 // These incidents open before the overload, and their leases must outlast it.
 constexpr int kStandingIncidentCount = 5;
 constexpr double kOverloadStartSeconds = 10;
+constexpr double kHubPeriodMs = 100;
 constexpr double kAlertDelaySeconds = 2;  // From the start of a flood.
 
 struct OverloadOptions {
@@ -30,32 +30,70 @@ struct OverloadOptions {
   std::vector<double> alert_rates = {2, 4, 8, 40};
   double duration_s = 70;
   double incident_lifetime_s = 10;
-  std::optional<int> cpu;
+  // Each manager of this many members runs for `hub_cpu_fraction` of the time.
+  int hub_count = 4;
+  double hub_cpu_fraction = 0.05;
+  std::optional<int> shared_cpu;  // Replaces that: all managers run on this CPU.
   LabRunOptions lab;
 };
 
+// Returns the members with the most neighbors.
+std::set<uint32_t> find_hubs(const Json& scenario, size_t count) {
+  std::map<uint32_t, int> degrees;
+  for (const Json& link : scenario["links"]) {
+    for (const Json& end : link["ends"]) degrees[end["asn"]] += link["kind"] == "member" ? 1 : 0;
+  }
+  std::set<uint32_t> hubs;
+  while (hubs.size() < count) {
+    const auto hub = std::ranges::max_element(degrees, {}, [](auto entry) { return entry.second; });
+    hubs.insert(degrees.extract(hub).key());
+  }
+  return hubs;
+}
+
 Result<Json> generate_overload_scenario(const OverloadOptions& options, double alerts_per_s) {
   lab::GeneratorOptions generator = options.generator;
+  const int hub_count = options.shared_cpu ? 0 : options.hub_count;
+  if (2 * hub_count > generator.network_count) {
+    return make_input_error("--hubs {} exceeds half of --networks", hub_count);
+  }
   const double end_s = kOverloadStartSeconds + options.duration_s + options.incident_lifetime_s;
-  generator.incident_count = kStandingIncidentCount + int(alerts_per_s * options.duration_s);
+  const int alert_count = kStandingIncidentCount + int(alerts_per_s * options.duration_s);
+  // No hub is a victim, so that the overload is that of relaying and answering.
+  generator.incident_count = 2 * alert_count + generator.network_count;
   generator.duration_s = end_s + 1;
   BIFROST_ASSIGN(Json scenario, lab::generate_scenario(generator));
-  scenario.update({{"warm_up_s", 11}, {"verdict_policy", "gated"}, {"shared_probes", true}});
+  const std::set<uint32_t> hubs = find_hubs(scenario, hub_count);
   Json floods = Json::array();
-  for (int index = 0; index < generator.incident_count; ++index) {
+  Json alerts = Json::array();
+  for (size_t rank = 0; std::ssize(alerts) < alert_count; ++rank) {
+    if (hubs.contains(scenario["alerts"][rank]["asn"])) continue;
+    const int index = std::ssize(alerts);
     const bool is_standing = index < kStandingIncidentCount;
     const double alert_s =
         is_standing ? kAlertDelaySeconds + index
                     : kOverloadStartSeconds + (index - kStandingIncidentCount) / alerts_per_s;
     const double close_s = is_standing ? end_s : alert_s + options.incident_lifetime_s;
     // The generator emits a flood and then its legitimate flow, which would load only the lab.
-    floods.push_back(std::move(scenario["flows"][2 * index]));
+    floods.push_back(std::move(scenario["flows"][2 * rank]));
     floods.back().update({{"start_s", alert_s - kAlertDelaySeconds}, {"stop_s", close_s}});
     // Polls of the API would be most of the managers' load.
-    scenario["alerts"][index].update(
-        {{"at_s", alert_s}, {"close_s", close_s}, {"poll_until_s", alert_s}});
+    alerts.push_back(std::move(scenario["alerts"][rank]));
+    alerts.back().update({{"at_s", alert_s}, {"close_s", close_s}, {"poll_until_s", alert_s}});
   }
-  scenario["flows"] = std::move(floods);
+  for (const uint32_t asn : hubs) {
+    scenario["faults"].push_back({{"action", "slow"},
+                                  {"target", fmt::format("manager:{}", asn)},
+                                  {"at_s", kOverloadStartSeconds - 1},
+                                  {"until_s", end_s},
+                                  {"value", options.hub_cpu_fraction * kHubPeriodMs},
+                                  {"period_ms", kHubPeriodMs}});
+  }
+  scenario.update({{"warm_up_s", 11},
+                   {"verdict_policy", "gated"},
+                   {"shared_probes", true},
+                   {"flows", std::move(floods)},
+                   {"alerts", std::move(alerts)}});
   return Result<Json>(tl::in_place, std::move(scenario));
 }
 
@@ -94,8 +132,9 @@ Result<Report> play_overload(const OverloadOptions& options, double alerts_per_s
   BIFROST_ASSIGN(const Json scenario, generate_overload_scenario(options, alerts_per_s));
   LabRunOptions lab_options = options.lab;
   lab_options.prints_violations = false;  // Without polls, the checker sees no names.
-  lab_options.on_start = [cpu = options.cpu.value_or(lab::list_allowed_cpus().back())](
-                             const Json& cluster) { confine_managers(cluster, cpu); };
+  lab_options.on_start = [&](const Json& cluster) {
+    if (options.shared_cpu) confine_managers(cluster, *options.shared_cpu);
+  };
   BIFROST_ASSIGN(LabRun run, play_lab(lab_options, fmt::format("rate-{}", alerts_per_s), scenario));
   const std::set<std::string> busy_alerts = find_busy_alerts(run.events);
   std::vector<double> times_s;
@@ -154,7 +193,7 @@ Result<Report> run_overload_benchmark(const OverloadOptions& options) {
 void add_overload_benchmark(CLI::App& app) {
   const auto options = std::make_shared<OverloadOptions>();
   CLI::App& command =
-      add_benchmark(app, "overload", "Incidents limited per second when all managers share one CPU",
+      add_benchmark(app, "overload", "Incidents limited per second when the hubs lack CPU time",
                     [options] { return run_overload_benchmark(*options); });
   command.option_defaults()->always_capture_default();
   command.add_option("--networks", options->generator.network_count, "Number of networks")
@@ -166,7 +205,12 @@ void add_overload_benchmark(CLI::App& app) {
       ->check(CLI::Range(5.0, 600.0));
   command.add_option("--lifetime-s", options->incident_lifetime_s, "From an alert to its close")
       ->check(CLI::Range(1.0, 600.0));
-  command.add_option("--cpu", options->cpu, "The managers' CPU (default: the last one)")
+  command.add_option("--hubs", options->hub_count, "Members whose managers are slowed")
+      ->check(CLI::Range(1, 100));
+  command
+      .add_option("--hub-cpu-fraction", options->hub_cpu_fraction, "Of a core, for each of those")
+      ->check(CLI::Range(0.01, 0.99));
+  command.add_option("--shared-cpu", options->shared_cpu, "Instead, run all managers on this CPU")
       ->check(CLI::Range(0, CPU_SETSIZE - 1));
   command.add_option("--seed", options->generator.seed, "Seed of the scenarios")
       ->default_str("random");
