@@ -161,10 +161,21 @@ Result<> PacketRing::map_ring(size_t ring_bytes) {
 }
 
 Result<uint16_t> PacketRing::join_fanout_group(FanoutMode mode, std::optional<uint16_t> group_id) {
-  const uint32_t type = (mode == FanoutMode::kByQueue ? PACKET_FANOUT_QM : PACKET_FANOUT_CPU) |
+  const uint32_t type = (mode == FanoutMode::kByQueue ? PACKET_FANOUT_CBPF : PACKET_FANOUT_CPU) |
                         PACKET_FANOUT_FLAG_ROLLOVER | (group_id ? 0 : PACKET_FANOUT_FLAG_UNIQUEID);
   uint32_t value = type << 16 | group_id.value_or(0);
   BIFROST_TRY(set_socket_option(socket_, SOL_PACKET, PACKET_FANOUT, "PACKET_FANOUT", value));
+  if (mode == FanoutMode::kByQueue) {
+    // The mapping is 0 unless the driver has recorded its queue, which veth does not.
+    auto program = std::to_array<sock_filter>({
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, uint32_t(SKF_AD_OFF + SKF_AD_QUEUE)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0, 0, 1),
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, uint32_t(SKF_AD_OFF + SKF_AD_CPU)),
+        BPF_STMT(BPF_RET | BPF_A, 0),
+    });
+    BIFROST_TRY(set_socket_option(socket_, SOL_PACKET, PACKET_FANOUT_DATA, "PACKET_FANOUT_DATA",
+                                  sock_fprog{program.size(), program.data()}));
+  }
   socklen_t size = sizeof(value);
   if (getsockopt(socket_.get(), SOL_PACKET, PACKET_FANOUT, &value, &size) != 0) {
     return make_system_error("read the fanout group of", interface_name_);

@@ -9,6 +9,8 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 
+#include <thread>
+
 #include "capture/capture_interface.h"
 #include "tests/support/counter_watcher.h"
 #include "tests/unit/capture/live_input_fixture.h"
@@ -102,6 +104,29 @@ TEST_F(AfPacketInputTest, EachReceiveQueueHasItsOwnRing) {
   drain_inputs();
   EXPECT_THAT(sink_.packets[kIn], testing::UnorderedElementsAreArray(expected));
   EXPECT_THAT(sink_.gaps[kIn], IsEmpty());
+}
+
+TEST_F(AfPacketInputTest, FramesWithoutAQueueIndexAreSpreadByTheirCpu) {
+  std::array<RecordingSink, 2> sinks;
+  inputs_ = create_af_packet_inputs({{}, "probe", 1 << 20, 2}, clock_,
+                                    std::array<PacketSink*, 2>{&sinks[0], &sinks[1]})
+                .value();
+  std::array<size_t, 2> expected_counts{};
+  for (int cpu = 0; cpu < 8; ++cpu) {
+    std::jthread([&] {
+      cpu_set_t cpus{};
+      CPU_SET(cpu, &cpus);
+      if (sched_setaffinity(0, sizeof(cpus), &cpus) != 0) return;
+      send_packets("peer", make_syn(cpu));
+      ++expected_counts[cpu % 2];
+    }).join();
+  }
+  const TimePoint end = clock_.now();
+  for (size_t index = 0; index < sinks.size(); ++index) {
+    while (sinks[index].drained_through <= end) inputs_[index]->drain();
+    EXPECT_EQ(sinks[index].packets[kIn].size(), expected_counts[index]);
+  }
+  inputs_.clear();
 }
 
 TEST_F(AfPacketInputTest, StartsWhileTheInterfaceIsDown) {
