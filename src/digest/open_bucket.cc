@@ -103,7 +103,8 @@ OpenBucket::~OpenBucket() = default;
 DigestWriter& OpenBucket::add_writer() {
   if (expected_packet_count_ >= kMinPrefaultedPacketCount) {
     const std::scoped_lock lock(area_mutex_);
-    for (size_t index = 0; index < kAreasPerWriter; ++index) spare_areas_.push_back(create_area());
+    for (size_t index = 0; index < kAreasPerWriter; ++index)
+      spare_areas_.push_back(create_area(expected_packet_count_));
   }
   return *writers_.emplace_back(std::make_unique<Writer>(*this));
 }
@@ -161,16 +162,15 @@ size_t OpenBucket::get_memory_usage_bytes() const {
   return area_count_ * (sizeof(StagingArea) + expected_packet_count_ * sizeof(uint32_t));
 }
 
-std::shared_ptr<StagingArea> OpenBucket::create_area() {
+std::shared_ptr<StagingArea> OpenBucket::create_area(size_t prefaulted_packet_count) {
   ++area_count_;
-  return std::make_shared<StagingArea>(
-      partition_count_,
-      expected_packet_count_ >= kMinPrefaultedPacketCount ? expected_packet_count_ : 0);
+  return std::make_shared<StagingArea>(partition_count_, prefaulted_packet_count);
 }
 
 StagingArea& OpenBucket::acquire_area(Generation& generation) {
   const std::scoped_lock lock(area_mutex_);
-  if (spare_areas_.empty()) spare_areas_.push_back(create_area());
+  // Prefaulting would stop this capture thread, and through the lock the others, for up to 30 ms.
+  if (spare_areas_.empty()) spare_areas_.push_back(create_area(0));
   spare_areas_.back()->set_protected_space(generation.protected_space);
   generation.areas.push_back(std::move(spare_areas_.back()));
   spare_areas_.pop_back();

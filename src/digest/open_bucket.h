@@ -53,7 +53,7 @@ class OpenBucket {
   class Writer;
   struct Generation;
 
-  std::shared_ptr<StagingArea> create_area();
+  std::shared_ptr<StagingArea> create_area(size_t prefaulted_packet_count);
   StagingArea& acquire_area(Generation& generation);
 
   const size_t partition_count_;
