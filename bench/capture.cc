@@ -19,6 +19,8 @@ namespace bifrost::bench {
 namespace {
 
 constexpr Duration kCaptureTurnDuration = 10ms;
+// A receiver's fixed costs continue during the control's turns, and count for the captured frames.
+constexpr int kTurnsPerControl = 6;
 // A probe publishes its packet count once a second when its link is quiet.
 constexpr Duration kCaptureSettlingTime = 1200ms;
 
@@ -68,7 +70,7 @@ Result<SenderTurns> send_capture_turns(uint32_t queue_index, int cpu, TimePoint 
   SenderTurns turns;
   std::this_thread::sleep_until(start);
   for (TimePoint now = SystemClock().now(); now < end;) {
-    const size_t index = (now - start) / kCaptureTurnDuration % 2;
+    const size_t index = (now - start) / kCaptureTurnDuration % kTurnsPerControl == 0 ? 1 : 0;
     BIFROST_TRY(sockets[index]->send_batch(frame, randomize_syn));
     const TimePoint previous = std::exchange(now, SystemClock().now());
     turns[index].frame_count += XdpSocket::kSendBatchSize;

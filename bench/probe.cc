@@ -42,6 +42,7 @@ struct Arguments {
   std::vector<double> rates_mpps = {10, 20, 30, 45, 60};
   double duration_s = 10;
   double sustained_duration_s = 90;
+  size_t sender_buffer_bytes = ProbeProcessOptions().sender_buffer_bytes;
   int core_count = 4;
   size_t capture_thread_count = 3;
 };
@@ -191,6 +192,7 @@ Result<Report> run_benchmark(const Arguments& arguments) {
   ProbeProcessOptions options{{2e6},
                               std::string(arguments.input == "af_packet" ? kAfPacketSettings : ""),
                               1,
+                              arguments.sender_buffer_bytes,
                               arguments.core_count};
   const bool uses_xdp = arguments.input == "xdp";
   if (arguments.input != "pcap_stream") BIFROST_TRY(enter_isolated_network());
@@ -235,6 +237,10 @@ void add_probe_benchmark(CLI::App& app) {
       .add_option("--sustained-s", arguments->sustained_duration_s,
                   "Duration at 2 Mpps; 0 skips it")
       ->check(CLI::Range(0, 300));
+  command
+      .add_option("--sender-buffer-bytes", arguments->sender_buffer_bytes,
+                  "The pcap_stream input's setting")
+      ->check(CLI::Range(size_t{1} << 16, size_t{1} << 40));
   command.add_option("--cores", arguments->core_count, "CPUs that the probe may use")
       ->check(CLI::Range(1, 256));
   command.add_option("--threads", arguments->capture_thread_count, "Capture threads")

@@ -83,9 +83,12 @@ Result<> ProbeProcess::write_files(const CertifiedKey& ca, const Endpoint& liste
   BIFROST_TRY(write_file_atomically(directory / "ca.crt", to_pem(ca.certificate)));
   BIFROST_TRY(write_file_atomically(directory / "node.crt", to_pem(probe.certificate)));
   BIFROST_TRY(write_file_atomically(directory / "node.key", to_pem(probe.key), 0600));
-  const std::string input_settings =
-      feed_ ? fmt::format("type = \"pcap_stream\"\ndirection = \"out\"\nlisten = \"{}\"", *feed_)
-            : options.input_settings;
+  const std::string input_settings = feed_
+                                         ? fmt::format(
+                                               "type = \"pcap_stream\"\ndirection = "
+                                               "\"out\"\nlisten = \"{}\"\nsender_buffer_bytes = {}",
+                                               *feed_, options.sender_buffer_bytes)
+                                         : options.input_settings;
   return write_file_atomically(
       directory / "probe.toml",
       fmt::format(R"(asn = {}

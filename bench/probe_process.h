@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "capture/pcap_stream_input.h"
 #include "common/packet_rate.h"
 #include "rpc/tls_transport.h"
 #include "tests/support/temporary_directory.h"
@@ -13,7 +14,8 @@ struct ProbeProcessOptions {
   PacketRate link_rate{2e6};
   std::string input_settings;                  // Of an outbound live input. Empty: a pcap stream.
   std::optional<size_t> capture_thread_count;  // Absent: the default.
-  int core_count = 4;                          // The process may run only on this many CPUs.
+  size_t sender_buffer_bytes = PcapStreamOptions().sender_buffer_bytes;
+  int core_count = 4;  // The process may run only on this many CPUs.
 };
 
 struct ProcessUsage {
