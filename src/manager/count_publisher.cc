@@ -38,7 +38,14 @@ CountPublisher::CountPublisher(EventLoop& loop, Transport& transport, Requester&
   transport.add_connection_handler([this](const NodeId& peer, bool is_connected) {
     if (peer.role == Role::kProbe && !is_connected) handle_probe_disconnection(peer.name);
   });
-  // This runs for a new roster too, which may forbid a watch.
+  probes.get_roster().subscribe([this] {
+    const auto roster = probes_.get_roster().get();
+    for (auto& [id, subscription] : subscriptions_) {
+      if (roster->may_protect(subscription.subscriber.first, subscription.destination)) continue;
+      subscription.is_ending = true;
+      record_change(id);
+    }
+  });
   probes.add_link_handler([this] {
     for (auto& [id, subscription] : subscriptions_) {
       subscription.is_ending = true;

@@ -67,6 +67,7 @@ class ProbePool final : public ProbeClient {
   std::vector<ProbeView> get_probes() const;
   void set_alert_handler(AlertHandler handler);
 
+  RosterHolder& get_roster() const { return roster_; }
   // For a reload. The calls of a removed link fail.
   void set_links(std::vector<Link> links);
   // `handler` runs after each change of get_links().
@@ -99,7 +100,7 @@ class ProbePool final : public ProbeClient {
 
   EventLoop& loop_;
   Transport& transport_;
-  const RosterHolder& roster_;
+  RosterHolder& roster_;
   ProbeConnections connections_;
   std::vector<Link> configured_links_;
   std::vector<Link> links_;

@@ -1,4 +1,5 @@
 // A roster removes the prefix of an open incident.
+#include "tests/support/counter_watcher.h"
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -28,6 +29,39 @@ TEST_F(RemovedPrefixTest, ForbiddenLimitIsNotListedAsActive) {
   EXPECT_EQ(count_active_limits(), 0);
   run_for(40s);
   EXPECT_EQ(count_active_limits(), 0);
+}
+
+TEST_F(RemovedPrefixTest, WithdrawalOfAPublishedPrefixEndsItsLimitsAndCounts) {
+  start_alliance();
+  const auto visit_holders = [&](std::string_view networks, const auto& visit) {
+    for (const char network : networks) {
+      for (const char* name : {"0", "1"})
+        visit(get_roster_holder({get_asn(network), Role::kManager, name}));
+    }
+  };
+  visit_holders("abc", [](RosterHolder& holder) {
+    std::vector<Member> members = holder.get()->get_members();
+    const auto published = std::make_shared<const PublishedPrefixes>(
+        PublishedPrefixes{std::exchange(members.front().prefixes, {})});
+    holder.set_published_state({{{members.front().asn, published}},
+                                {},
+                                std::make_shared<const PublishedSummary>(
+                                    PublishedSummary{published->own, published->own})});
+    holder.set(std::make_shared<Roster>(holder.get()->get_version(), members));
+  });
+  add_flow(kFromC, 2000);
+  open_incident();
+  const CounterWatcher reports("count_reports_total");
+  run_for(30s);
+  ASSERT_NE(get_limited_links(), Names{});
+  ASSERT_GT(reports.get_increase(), 0);
+
+  visit_holders("abc", [](RosterHolder& holder) { holder.set_published_state({}); });
+  run_for(2s);
+  EXPECT_EQ(get_limited_links(), Names{});
+  const CounterWatcher later_reports("count_reports_total");
+  run_for(30s);
+  EXPECT_EQ(later_reports.get_increase(), 0);
 }
 
 }  // namespace
