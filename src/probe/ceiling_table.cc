@@ -152,7 +152,8 @@ void CeilingTable::set_protected_prefixes(std::shared_ptr<const PrefixIndex> pre
   const RangeSet new_ranges = RangeSet(std::move(added_ranges)).subtract(old_ranges);
   if (new_ranges.empty()) return;
   unlearned_.insert(new_ranges);
-  learning_time_ = {};
+  // They wait for the next period. Published prefixes may arrive more often than one lasts.
+  if (learning_time_ > 0s) interrupted_.insert(new_ranges);
 }
 
 void CeilingTable::restart_learning() {

@@ -153,6 +153,27 @@ std::map<Prefix, Aggregate> aggregate_prefixes(const std::map<Prefix, Aggregate>
   return aggregates;
 }
 
+// Bisects the sorted `prefixes`, and skips each part that has fewer than `min_packet_count`.
+void select_busy_prefixes(std::span<const RateSlice> slices, std::span<const Prefix> prefixes,
+                          double min_packet_count, std::vector<Prefix>& selected) {
+  constexpr size_t kMinBisectedCount = 8;
+  if (prefixes.size() < kMinBisectedCount) {
+    selected.insert(selected.end(), prefixes.begin(), prefixes.end());
+    return;
+  }
+  if (prefixes.front().address.is_ipv6 == prefixes.back().address.is_ipv6) {
+    const Prefix common = find_common_prefix(prefixes.front(), prefixes.back());
+    double packet_count = 0;
+    for (const RateSlice& slice : slices) {
+      for (const RateEntry& entry : slice.sample.find_entries(common))
+        packet_count += entry.packet_count;
+    }
+    if (packet_count < min_packet_count) return;
+  }
+  select_busy_prefixes(slices, prefixes.first(prefixes.size() / 2), min_packet_count, selected);
+  select_busy_prefixes(slices, prefixes.subspan(prefixes.size() / 2), min_packet_count, selected);
+}
+
 }  // namespace
 
 wire::FloodAlert report_flood(const DetectedFlood& flood, const std::string& counter_name,
@@ -206,8 +227,11 @@ std::vector<DetectedFlood> FloodDetector::detect_floods(const RateTable& table,
   double link_packet_count = 0;
   for (const RateSlice& slice : slices) link_packet_count += slice.sample.get_link_packet_count();
   std::map<TrafficFilter, PacketRate> rates;
-  if (link_packet_count >= min_threshold_.pps * to_seconds(kMinSecondDuration)) {
-    for (const Prefix& prefix : own_prefixes) {
+  const double min_packet_count = min_threshold_.pps * to_seconds(kMinSecondDuration);
+  if (link_packet_count >= min_packet_count) {
+    std::vector<Prefix> busy_prefixes;
+    select_busy_prefixes(slices, own_prefixes, min_packet_count, busy_prefixes);
+    for (const Prefix& prefix : busy_prefixes) {
       for (const auto& [vector, thresholds] : thresholds_) {
         for (const RateUnit unit : {RateUnit::kLineBits, RateUnit::kPackets}) {
           find_candidates(slices, {prefix, vector}, unit, rates);

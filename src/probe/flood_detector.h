@@ -66,6 +66,7 @@ class FloodDetector {
   FloodDetector(const DetectorOptions& options, const FloodEvidence& evidence);
 
   // Call after each slice of `table`. Returns the floods for which an alert is due.
+  // `own_prefixes` is sorted.
   std::vector<DetectedFlood> detect_floods(const RateTable& table,
                                            std::span<const Prefix> own_prefixes,
                                            const HoldTable& holds);

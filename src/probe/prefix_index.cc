@@ -58,6 +58,7 @@ std::shared_ptr<const PrefixIndex> make_prefix_set(std::vector<AddressRange> ran
 PrefixIndex::PrefixIndex(std::vector<AddressRange> ranges)
     : ranges_(std::move(ranges)), interval_starts_{0} {
   std::vector<Ipv4RangeSet::Range> ipv4_ranges;
+  std::vector<std::pair<size_t, size_t>> subnet_ranges;  // The first and last, before wrapping.
   for (const AddressRange& range : ranges_) {
     const AddressRange ipv4{std::max(range.first, kIpv4KeyBase),
                             std::min(range.last, kIpv4KeyBase | UINT32_MAX)};
@@ -67,8 +68,14 @@ PrefixIndex::PrefixIndex(std::vector<AddressRange> ranges)
     const int shift = is_ipv6_key(range.first) ? 80 : 8;
     const auto last_offset =
         std::min<AddressKey>((range.last - range.first) >> shift, kSubnetCount - 1);
-    for (size_t offset = 0; offset <= last_offset; ++offset) {
-      const auto subnet = size_t(((range.first >> shift) + offset) % kSubnetCount);
+    const auto first_subnet = size_t((range.first >> shift) % kSubnetCount);
+    subnet_ranges.emplace_back(first_subnet, first_subnet + size_t(last_offset));
+  }
+  // Visits each subnet at most twice, however many short prefixes there are.
+  std::ranges::sort(subnet_ranges);
+  for (size_t next = 0; const auto& [first, last] : subnet_ranges) {
+    for (next = std::max(next, first); next <= last; ++next) {
+      const size_t subnet = next % kSubnetCount;
       subnets_[subnet] = true;
       subnet_filter_.high_bytes.insert(subnet >> 8);
       subnet_filter_.low_bytes.insert(subnet);

@@ -1,5 +1,6 @@
 """Prefixes that a member publishes, with StayRTR as the RPKI cache and FRR as the BMP router."""
 
+import itertools
 import os
 import re
 import shutil
@@ -21,6 +22,7 @@ from support.loopback_alliance import (
     wait_for_protected,
 )
 from support.operator import append_settings, run_cli, wait_for_limits
+from support.packets import build_pcap, build_syn_frame
 from support.scenarios import VICTIM_ASN, make_chain, make_flood
 
 PREFIX = "198.19.7.0/24"
@@ -167,6 +169,29 @@ def test_list_survives_failed_replicas_and_caches(alliance, tmp_path):
     host.process.send_signal(signal.SIGTERM)
     assert host.process.wait(60) == 0
     assert "RTR Socket" not in host.read_log()
+
+
+@pytest.mark.parametrize("other_count", [0, 40_000])
+def test_own_probe_detects_a_flood_on_a_published_prefix(alliance, other_count):
+    member = alliance.add_member(options="--grant 10.0.0.0/8,198.19.0.0/16")
+    probe = member.add_probed_link("customer")
+    with probe.config_file.open("a") as config:
+        config.write("[detector]\nthreshold_pps = 200\nmin_increase_factor = 0\n")
+    alliance.start()
+    alliance.wait_until_ready()
+    manager = member.managers[0]
+    prefixes = [PREFIX, *(f"10.{index >> 8}.{index & 255}.0/25" for index in range(other_count))]
+    assert manager.request("PUT", "/v1/prefixes", {"prefixes": prefixes}).status == 200
+    sequences = itertools.count()
+    with socket.create_connection(probe.feed_out) as feed:
+        feed.sendall(build_pcap([]))
+
+        def send_flood():
+            frames = [build_syn_frame(next(sequences), "198.19.7.1") for _ in range(500)]
+            feed.sendall(build_pcap(frames)[len(build_pcap([])):])
+            return manager.get("/v1/incidents")["incidents"]
+
+        assert wait_until(send_flood)[0]["destination"] == "198.19.7.1/32"
 
 
 def test_router_publishes_its_customers_routes_by_bmp(alliance, tmp_path):

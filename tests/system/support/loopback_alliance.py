@@ -38,6 +38,7 @@ class Member:
             f" --feed-in {host}:{port + 1} --feed-out {host}:{port + 2}"
         )
         self.nodes.append(self._create_node(Node, "probe", f"probe-{link}"))
+        self.nodes[-1].feed_out = (host, port + 2)
         return self.nodes[-1]
 
     def append_settings(self, settings):

@@ -324,6 +324,17 @@ TEST_F(CeilingTableTest, HalvesInTwoHoursDownToTheMargin) {
   EXPECT_EQ(table_.get_entry_count(), 0);
 }
 
+TEST_F(CeilingTableTest, FrequentNewPrefixesDoNotPostponeTheLearningOfEarlierOnes) {
+  add_seconds({{1, 90}}, 3);
+  set_prefixes({"10.0.0.0/8", "11.0.0.0/24"});
+  add_seconds({{1, 90}, {1 << 24, 40}}, 2);
+  EXPECT_EQ(get_ceiling(1), 200);
+  EXPECT_EQ(get_ceiling(1 << 24), -1);
+  set_prefixes({"10.0.0.0/8", "11.0.0.0/24", "12.0.0.0/24"});
+  add_seconds({{1 << 24, 40}}, 4);
+  EXPECT_EQ(get_ceiling(1 << 24), 100);
+}
+
 TEST_F(CeilingTableTest, NegligibleHostsHaveNoEntryButCountTowardTheirPrefixes) {
   std::map<uint32_t, float> rates;
   for (uint32_t host = 0; host < 128; ++host) rates[host] = 2;
