@@ -17,12 +17,6 @@ std::string format_bmp_source(const IpAddress& router) {
   return fmt::format("{}{}", kBmpSourcePrefix, router);
 }
 
-void set_session_gauge(const IpAddress& router, bool is_connected) {
-  get_gauge("bmp_connected", "1 while the router's BMP session is up.",
-            {{"router", to_string(router)}})
-      .Set(is_connected ? 1 : 0);
-}
-
 }  // namespace
 
 BmpStation::Router::Router(BmpStation& station, const IpAddress& router_address)
@@ -63,6 +57,13 @@ BmpStation::BmpStation(AsioLoop& loop, BackgroundExecutor run_in_background, Bmp
   exchange.subscribe(check_publication);
   roster.subscribe_to_members(check_all);
   check_all();
+  update_gauge();
+}
+
+void BmpStation::update_gauge() const {
+  get_gauge("bmp_disconnected_routers", "Configured routers without a BMP session.")
+      .Set(double(
+          std::ranges::count(list_routers(), false, [](const auto& each) { return each.second; })));
 }
 
 Result<> BmpStation::start_listening() {
@@ -107,7 +108,7 @@ void BmpStation::accept_connection(std::unique_ptr<TcpStream> stream) {
                      &router](const Error& error) { close_connection(router, error.message); }});
   extend_retention(router);
   spdlog::info("router {} has connected by BMP", router.address);
-  set_session_gauge(router.address, true);
+  update_gauge();
   clear_warning(router.source);
 }
 
@@ -147,10 +148,10 @@ void BmpStation::close_connection(Router& router, std::string_view cause) {
               fmt::format("router {} has no BMP session, so its published prefixes are not "
                           "updated here: {}",
                           router.address, cause));
-  set_session_gauge(router.address, false);
   router.retention_timer.cancel();
   router.session.reset();
   router.stream.reset();
+  update_gauge();
 }
 
 void BmpStation::start_publication(Router& router, std::function<void()> on_done) {

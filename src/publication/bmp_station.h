@@ -42,6 +42,7 @@ class BmpStation {
   };
 
   RouteFilter get_filter() const;
+  void update_gauge() const;
   void accept_connection(std::unique_ptr<TcpStream> stream);
   size_t handle_input(Router& router, std::string_view input);
   void extend_retention(Router& router);

@@ -54,7 +54,7 @@ Result<Publication> parse_publication(wire::Signed message) {
 
 bool verify_publication(Publication& publication, const Roster& roster) {
   const std::optional<PublicKey> previous_key = std::exchange(publication.signing_key, {});
-  publication.key_update.reset();
+  const std::optional<KeyUpdate> previous_update = std::exchange(publication.key_update, {});
   const Member* member = roster.find_member(publication.get_key().asn);
   if (member == nullptr) return false;
   const auto try_key = [&](const PublicKey& key) {
@@ -64,6 +64,11 @@ bool verify_publication(Publication& publication, const Roster& roster) {
   };
   if (!publication.has_keys()) return std::ranges::any_of(member->signing_keys, try_key);
   for (const Certificate& ca : member->ca_certificates) {
+    if (previous_update && previous_update->ca_certificate == ca) {
+      publication.signing_key = previous_key;
+      publication.key_update = previous_update;
+      return true;
+    }
     if (!get_public_key(ca).map(try_key).value_or(false)) continue;
     publication.key_update = {ca, *decode_signing_keys(publication.content),
                               publication.content.source() == kRevokedKeysSource};

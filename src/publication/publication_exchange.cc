@@ -102,6 +102,7 @@ Result<> PublicationExchange::publish_keys(const wire::Signed& message) {
   const auto current = publications_.find(publication.get_key());
   if (current == publications_.end() || current->second.is_superseded_by(publication))
     install_publication(std::move(publication), {});
+  if (has_unapplied_keys_) verify_publications();
   return {};
 }
 
@@ -121,9 +122,22 @@ void PublicationExchange::handle_connection_change(const NodeId& node, bool is_c
 
 void PublicationExchange::handle_message(const NodeId& sender, wire::PublicationSync& message) {
   if (!peers_.contains(sender)) return;
-  for (wire::Signed& publication : *message.mutable_publications()) {
-    if (const Result<> result = receive_publication(sender, std::move(publication)); !result)
-      report_invalid_publication(loop_, sender, result.error());
+  std::vector<Publication> publications;
+  for (wire::Signed& signed_message : *message.mutable_publications()) {
+    Result<Publication> publication = parse_publication(std::move(signed_message));
+    if (!publication) return report_invalid_publication(loop_, sender, publication.error());
+    publications.push_back(std::move(*publication));
+  }
+  // The prefixes may need the keys, which all apply in one change of the roster.
+  const auto prefix_publications = std::ranges::partition(publications, &Publication::has_keys);
+  for (const std::span<Publication> part :
+       {std::span(publications.begin(), prefix_publications.begin()),
+        std::span(prefix_publications.begin(), publications.end())}) {
+    for (Publication& publication : part) {
+      if (const Result<> result = receive_publication(sender, std::move(publication)); !result)
+        report_invalid_publication(loop_, sender, result.error());
+    }
+    if (has_unapplied_keys_) verify_publications();
   }
   Peer& peer = peers_.at(sender);
   if (message.requests_all()) {
@@ -138,8 +152,7 @@ void PublicationExchange::handle_message(const NodeId& sender, wire::Publication
     send_task_.request_run();
 }
 
-Result<> PublicationExchange::receive_publication(const NodeId& sender, wire::Signed message) {
-  BIFROST_ASSIGN(Publication publication, parse_publication(std::move(message)));
+Result<> PublicationExchange::receive_publication(const NodeId& sender, Publication publication) {
   const PublicationKey key = publication.get_key();
   const auto current = publications_.find(key);
   if (current != publications_.end() && !current->second.is_superseded_by(publication)) {
@@ -166,7 +179,7 @@ Result<> PublicationExchange::receive_publication(const NodeId& sender, wire::Si
     publication.chunks[index++] = find_chunk(hash);
   BIFROST_TRY(check_limits(publication));
   if (publication.has_keys()) {
-    install_publication(std::move(publication), {sender});  // The next one may need its keys.
+    install_publication(std::move(publication), {sender});
   } else {
     fetches_.insert_or_assign(key, Fetch{std::move(publication), {sender}});
   }
@@ -248,7 +261,7 @@ ChunkPointer PublicationExchange::find_chunk(const std::string& hash) const {
 void PublicationExchange::install_publication(Publication publication,
                                               const std::vector<NodeId>& holders) {
   const PublicationKey key = publication.get_key();
-  const bool has_keys = publication.has_keys();
+  has_unapplied_keys_ |= publication.has_keys();
   if (const auto fetch = fetches_.find(key);
       fetch != fetches_.end() && !publication.is_superseded_by(fetch->second.publication)) {
     fetches_.erase(fetch);
@@ -263,7 +276,6 @@ void PublicationExchange::install_publication(Publication publication,
     if (std::ranges::count(holders, node) == 0) peer.unsent_keys.insert(key);
   }
   send_task_.request_run();
-  if (has_keys) verify_publications();
   for (const ChangeHandler& handler : handlers_) handler(key);
 }
 
@@ -281,6 +293,7 @@ void PublicationExchange::update_keys() {
 
 // For a new roster or new keys.
 void PublicationExchange::verify_publications() {
+  has_unapplied_keys_ = false;
   update_keys();
   const auto roster = roster_.get();
   std::vector<PublicationKey> changed_keys;

@@ -53,7 +53,7 @@ class PublicationExchange {
 
   void handle_connection_change(const NodeId& node, bool is_connected);
   void handle_message(const NodeId& sender, wire::PublicationSync& message);
-  Result<> receive_publication(const NodeId& sender, wire::Signed message);
+  Result<> receive_publication(const NodeId& sender, Publication publication);
   void receive_chunks(const NodeId& sender, wire::PublicationSync& message);
   void complete_fetches();
   Result<> check_limits(const Publication& publication) const;
@@ -74,6 +74,7 @@ class PublicationExchange {
   std::map<PublicationKey, Fetch> fetches_;
   std::unordered_map<std::string, std::weak_ptr<const PrefixChunk>> chunks_;  // By hash.
   size_t swept_chunk_count_ = 0;
+  bool has_unapplied_keys_ = false;
   std::map<NodeId, Peer> peers_;
   std::vector<ChangeHandler> handlers_;
   CoalescingTask send_task_;

@@ -34,6 +34,7 @@ PublicationService::PublicationService(const PublicationEnvironment& environment
            environment.loader.get_holder(), exchange_) {}
 
 Result<> PublicationService::start() {
+  set_rpki_failure_gauge(false);
   if (rtr_) BIFROST_TRY(rtr_->start(std::bind_front(&PrefixAuthority::set_roas, &authority_)));
   return bmp_.start_listening();
 }

@@ -90,6 +90,11 @@ void report_roa_file_error(const Clock& clock, const Error& error) {
 
 }  // namespace
 
+void set_rpki_failure_gauge(bool has_failed) {
+  get_gauge("rpki_cache_unavailable", "1 while no configured RPKI cache delivers data.")
+      .Set(has_failed ? 1 : 0);
+}
+
 struct RtrClient::Sessions {
   struct Session : rtr_socket {
     RtrClient* client = nullptr;
@@ -228,7 +233,7 @@ void RtrClient::handle_sync(const Endpoint& cache, std::shared_ptr<const RoaTabl
   if (!roas && !roas_) return;  // It has expired meanwhile, so the next refresh copies it.
   if (std::exchange(status_.connected_cache, cache) != cache)
     spdlog::info("synchronized with the RPKI cache {}", cache);
-  get_gauge("rpki_connected", "1 while an RPKI cache is connected.").Set(1);
+  set_rpki_failure_gauge(false);
   clear_warning("rpki");
   has_warned_ = false;
   set_sync_time(loop_.wall_now());
@@ -241,7 +246,7 @@ void RtrClient::handle_sync(const Endpoint& cache, std::shared_ptr<const RoaTabl
 void RtrClient::handle_failure(const Endpoint& cache) {
   if (status_.connected_cache.value_or(cache) != cache) return;
   status_.connected_cache.reset();
-  get_gauge("rpki_connected", "1 while an RPKI cache is connected.").Set(0);
+  set_rpki_failure_gauge(true);
   if (std::exchange(has_warned_, true)) return;
   set_warning("rpki", fmt::format("the RPKI cache {} is unreachable or has no data; {}", cache,
                                   roas_ ? "its last data applies until rpki.expire_s has passed"

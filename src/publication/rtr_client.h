@@ -21,6 +21,8 @@ struct RpkiStatus {
   size_t roa_count = 0;
 };
 
+void set_rpki_failure_gauge(bool has_failed);
+
 class RtrClient {
  public:
   // Receives null when the data has expired.

@@ -50,6 +50,8 @@ TEST_F(ApiPrefixListTest, ReplacementVoidsOnlyEarlierChanges) {
 }
 
 TEST_F(ApiPrefixListTest, ChangesOfPartitionedReplicasMergeWithoutRepeatedPublications) {
+  change_prefixes(1, {}, {"10.1.9.0/24"});
+  copy_registers(1, 11);
   get_node(11).has_quorum = false;
   change_prefixes(1, {"10.1.1.0/24"});
   change_prefixes(11, {"10.1.2.0/24"});

@@ -192,6 +192,23 @@ TEST_F(PublicationExchangeTest, OnlyTheMembersCaRotatesItsKeyAndAThiefsVersionTh
   EXPECT_THAT(get_keys(), testing::ElementsAre(old_key.public_key));
 }
 
+TEST_F(PublicationExchangeTest, KeysOfManyMembersChangeTheRosterOncePerMessage) {
+  std::vector<KeyRotation> rotations;
+  for (uint32_t asn = 100; asn < 150; ++asn) {
+    const CertifiedKey ca = create_ca({asn}, loop_.wall_now());
+    members_.emplace_back(make_test_member({asn}, {})).ca_certificates = {ca.certificate};
+    rotations.push_back({.added_keys = {generate_private_key().public_key}});
+    sign_key_rotation({asn}, ca.key, rotations.back());
+  }
+  for (const KeyRotation& rotation : rotations)
+    ASSERT_TRUE(get_node(1).exchange.publish_keys(rotation.addition));
+  int change_count = 0;
+  get_node(2).holder.subscribe([&] { ++change_count; });
+  connect_chain({1, 2});
+  EXPECT_EQ(get_node(2).holder.get_published_state().keys.size(), rotations.size());
+  EXPECT_EQ(change_count, 1);
+}
+
 TEST_F(PublicationExchangeTest, SourcesOfAMemberAreBounded) {
   const ChunkList chunks = split_into_chunks(parse_prefixes({"10.1.1.0/24"}));
   for (size_t index = 0; index <= kMaxSourceCount; ++index) {
