@@ -75,6 +75,38 @@ announce version 3 before the 2 s poll has loaded version 2, so a manager reads 
 A manager does not wait for its peers before it serves. A revoked neighbor can therefore connect to a
 restored manager until the first honest peer does; its leases end when the revocation arrives.
 
+## A roster that installs itself
+
+At 40 members, each roster change took about 85 commands and 42 hand-offs, and an operator's review at install time added nothing to
+the signers' own. `auto_install` now adopts a received roster. The objection in the table above stands, so it is a setting: files
+without it keep the old behavior, and `member init` writes it.
+
+The manager cannot write `/etc/bifrost`, so the installed roster is the received one in its data directory. It still does not raise the
+stored version: a test installs version 2^63 - 1 under a stolen key, and recovers with a new trust file and version 2. The commands that
+read the installed roster had to learn of that file. `retire-keys` copies it back, because a manager with an empty disk could not start
+from a roster file that lists none of its keys.
+
+Members' versions are asked for on demand, by an empty query. Flooding a status record per manager would cost 4 million signature
+checks at the start of an alliance of 2,000 managers, and 3ceab89 answers the query with its roster version too.
+
+## Node keys without a roster
+
+Replacing the signing key took two roster versions and 174 commands at 40 members, although every manager's host holds that key.
+
+| Option | Verdict |
+|---|---|
+| The old signing key signs its successor | Its thief can do the same |
+| Drop the signing key, and sign with the node certificates | Changes every request and answer, which 3ceab89 would refuse |
+| One command to add and one to retire | Four commands with the reloads, and the second pair gets forgotten |
+| **The CA signs both steps at once, and the managers time them** | Chosen: one command and a reload |
+
+The addition and the revocation are separate publications. With one, a second rotation would either make a stolen key valid again for
+its grace period, or revoke a key that a member of 3ceab89 still needs. Before it switches, a manager asks all members for their release,
+and keeps the old key while one lacks it. The old node certificates are revoked at the end of the grace period: a list in `ca.crt` would
+spread from the first reloaded node and disconnect the others.
+
+An exposed CA still needs the signers, because its thief could sign any successor.
+
 ## Packaging
 
 The deployment test replaces `systemctl` with a script that applies a unit's user and capabilities,

@@ -8,11 +8,13 @@ from pathlib import Path
 import pytest
 
 from support.lab import wait_until
-from support.loopback_alliance import list_changes, wait_for_protected
+from support.loopback_alliance import FIRST_ASN, RpkiCache, list_changes, wait_for_protected
 from support.operator import run_cli
+from support.packets import build_pcap, build_syn_frame
 
 PREVIOUS_BIN = os.environ.get("BIFROST_PREVIOUS_BIN")
 GRANT = "--grant 10.0.0.0/8"
+ROA = ("10.0.1.0/24", FIRST_ASN, 24)
 
 
 def list_versions(manager):
@@ -144,3 +146,30 @@ def test_signing_key_stays_in_use_while_a_member_runs_the_previous_release(allia
     alliance.sign_roster()
     previous.run("roster install")
     wait_until(lambda: list_versions(manager) == [4] * 3)
+
+
+@pytest.mark.skipif(not PREVIOUS_BIN, reason="needs scripts/test-upgrade")
+def test_previous_release_ignores_publications_and_refuses_grants(alliance):
+    first = alliance.add_member()
+    previous = alliance.add_member(bin_directory=Path(PREVIOUS_BIN).resolve())
+    distant = alliance.add_member().managers[0]
+    first.append_settings(RpkiCache(alliance.namespace, alliance.directory, [ROA]).settings)
+    alliance.start()
+    alliance.wait_until_ready()
+    manager = first.managers[0]
+    run_cli(manager, "prefix", "add", ROA[0])
+    wait_for_protected([manager], {ROA[0]})
+    capture = build_pcap([build_syn_frame(1, "10.0.1.1")])
+    unreached = manager.request("POST", "/v1/traces", capture).body["unreached"]
+    assert [member["reason"] for member in unreached if member["asn"] == previous.asn] == ["refused"]
+    assert distant.get(f"/v1/prefixes?asn={first.asn}")["source_counts"] == {"roster": 1}
+    assert "disconnected from" not in manager.read_log()
+
+    with (first.directory / "member.toml").open("a") as member_file:
+        member_file.write('grants = ["10.0.0.0/8"]\n')
+    alliance.run(f"roster update {first.directory}/member.toml")
+    assert "3ceab89 refuse" in alliance.run("roster diff")
+    alliance.sign_roster()
+    first.run("roster install")
+    wait_until(lambda: re.search("unknown setting.*grants", previous.managers[0].read_log()))
+    assert list_versions(manager) == [4, 3, 3]
