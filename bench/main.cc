@@ -11,6 +11,7 @@
 #include "bench/history.h"
 #include "bench/incident.h"
 #include "bench/ingest.h"
+#include "bench/lists.h"
 #include "bench/lookup.h"
 #include "bench/overload.h"
 #include "bench/probe.h"
@@ -45,5 +46,6 @@ int main(int argc, char** argv) {
   bifrost::bench::add_decision_benchmark(app);
   bifrost::bench::add_rpc_benchmark(app);
   bifrost::bench::add_history_benchmark(app);
+  bifrost::bench::add_lists_benchmark(app);
   return bifrost::run_command_line(app, argc, argv);
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "api/list_filter.h"
+
 namespace bifrost {
 namespace {
 
@@ -19,6 +21,8 @@ std::shared_ptr<const AccessScope> read_scope(const TomlTable& table,
     table.reject_value("prefixes", "the list is empty; omit it for access to the whole member");
   scope.max_target_count =
       table.get_integer("max_targets", 1, kMaxScopedTargetCount, scope.max_target_count);
+  scope.history_start_time =
+      table.get_optional("history_since", parse_absolute_time).value_or(WallTime());
   return make_scope(std::move(scope));
 }
 

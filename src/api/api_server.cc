@@ -8,6 +8,7 @@
 #include "api/authenticator.h"
 #include "api/route_dispatch.h"
 #include "api/scope_limiter.h"
+#include "api/summary_cache.h"
 #include "common/metrics.h"
 #include "manager/manager.h"
 #include "rpc/asio_loop.h"
@@ -62,6 +63,8 @@ class ThreadedApiServer final : public ApiServer {
     thread_ = std::thread([this] { http_loop_->run(); });
     return {};
   }
+
+  Endpoint get_endpoint() const override { return http_server_->get_endpoint(); }
 
   Result<> reload(ApiConfig config) override {
     // Of [api.oidc], only the grants change without a restart. Its removal removes them all.
@@ -133,7 +136,10 @@ class ThreadedApiServer final : public ApiServer {
                  std::move(token),
                  create_reply(route, std::move(respond)),
                  request.arrival_time,
-                 std::string(get_header(request.headers, "if-match")), authenticator_, &signer_};
+                 std::string(get_header(request.headers, "if-match")),
+                 authenticator_,
+                 &signer_,
+                 &summaries_};
     QueuedCall queued = make_queued_call(manager_, route, std::move(call));
     // A change takes effect even if its client no longer waits for the response.
     if (request.method == "GET") queued.cancellation = request.disconnection;
@@ -187,6 +193,7 @@ class ThreadedApiServer final : public ApiServer {
   std::map<uint64_t, PendingRequest> pending_requests_;
   uint64_t next_request_id_ = 0;
 
+  SummaryCache summaries_;  // Used only on the manager's loop.
   CallQueue queue_;
   std::thread thread_;
 };
@@ -194,7 +201,8 @@ class ThreadedApiServer final : public ApiServer {
 }  // namespace
 
 Result<std::unique_ptr<ApiServer>> ApiServer::start(const ApiConfig& config, EventLoop& loop,
-                                                    Manager& manager, RosterHolder& roster, const Signer& signer) {
+                                                    Manager& manager, RosterHolder& roster,
+                                                    const Signer& signer) {
   auto server = std::make_unique<ThreadedApiServer>(loop, manager, roster, signer);
   BIFROST_TRY(server->listen(config));
   return server;

@@ -17,9 +17,11 @@ class Signer;
 class ApiServer {
  public:
   static Result<std::unique_ptr<ApiServer>> start(const ApiConfig& config, EventLoop& loop,
-                                                  Manager& manager, RosterHolder& roster, const Signer& signer);
+                                                  Manager& manager, RosterHolder& roster,
+                                                  const Signer& signer);
   virtual ~ApiServer() = default;
 
+  virtual Endpoint get_endpoint() const = 0;
   // Replaces the tokens and grants, and reads the TLS files again. Other changes need a restart.
   virtual Result<> reload(ApiConfig config) = 0;
 };

@@ -1,6 +1,8 @@
+#include <ranges>
+
 #include "api/list_filter.h"
 #include "api/resources.h"
-#include "api/visible_incident.h"
+#include "api/summary_cache.h"
 #include "common/text.h"
 #include "manager/manager.h"
 
@@ -56,7 +58,6 @@ class IncidentSelector {
     return roots;
   }
 
- private:
   std::vector<const IncidentRecord*> select_roots(const IncidentRecord& primary) const {
     const WallTime close_time = primary.closure ? primary.closure->value.time : WallTime::max();
     if (!filter_.selects_destination(primary.filter.destination) ||
@@ -76,6 +77,7 @@ class IncidentSelector {
     return roots;
   }
 
+ private:
   const IncidentCatalog& catalog_;
   const AccessScope* scope_;
   ListFilter filter_;
@@ -86,38 +88,38 @@ Result<> list_incidents(Manager& manager, const ApiCall& call) {
   BIFROST_ASSIGN(const auto filter, read_list_filter(call.query, manager.get_loop().wall_now()));
   BIFROST_ASSIGN(const auto cursor, read_incident_cursor(call.query));
   BIFROST_ASSIGN(const size_t page_size, read_page_size(call.query, kMaxListedClosedIncidents));
-  const IncidentSelector selector(manager.get_incidents().get_catalog(), call.token.scope.get(),
-                                  filter);
+  const IncidentCatalog& catalog = manager.get_incidents().get_catalog();
+  const IncidentSelector selector(catalog, call.token.scope.get(), filter);
   IncidentReader reader(manager, call.token, false);
-  std::vector<VisibleIncident> incidents;
-  if (state != "closed" && !cursor) {
-    for (const IncidentRecord* root : selector.select_open_roots())
-      incidents.push_back(reader.read_incident(*root));
-  }
+  std::vector<std::shared_ptr<IncidentSummary>> summaries;
+  const auto add_summary = [&](const IncidentRecord* root) {
+    auto summary = call.summaries->get_summary(catalog, *root, call.token.scope != nullptr, reader);
+    if (state != (summary->is_open() ? "closed" : "open")) summaries.push_back(std::move(summary));
+  };
+  if (state != "closed" && !cursor)
+    std::ranges::for_each(selector.select_open_roots(), add_summary);
   Json next;
-  if (state != "open") {
+  if (state == "open") {
+    // An incident is shown as open until this replica has stored its close.
+    for (const IncidentRecord* primary : catalog.get_closed_primaries(kMaxListedClosedIncidents)) {
+      if (manager.get_incidents().is_closing(*primary))
+        std::ranges::for_each(selector.select_roots(*primary), add_summary);
+    }
+  } else {
     auto roots = selector.select_closed_roots(cursor, page_size + 1);
     if (roots.size() > page_size) {
       roots.erase(std::prev(roots.end()));
       next = fmt::format("{}-{}", roots.rbegin()->first.first, roots.rbegin()->first.second);
     }
-    for (const auto& [key, root] : roots) incidents.push_back(reader.read_incident(*root));
+    std::ranges::for_each(roots | std::views::values, add_summary);
   }
-  // An incident is shown as open until this replica has stored its close.
-  if (state == "open") {
-    for (const auto& [key, root] : selector.select_closed_roots({}, kMaxListedClosedIncidents)) {
-      if (manager.get_incidents().is_closing(*root))
-        incidents.push_back(reader.read_incident(*root));
-    }
-  } else if (state == "closed") {
-    std::erase_if(incidents, [](const auto& incident) { return incident.view.is_open(); });
-  }
-  call.reply.send(
-      [incidents = std::move(incidents), next, history = manager.get_log().get_state()] {
-        return make_json_response({{"incidents", convert_all(incidents, convert_visible_summary)},
-                                   {"next", next},
-                                   {"history", to_string(history)}});
-      });
+  call.reply.send([summaries = std::move(summaries), next,
+                   history = manager.get_log().get_state()] {
+    const auto texts = summaries | std::views::transform(&IncidentSummary::get_json_text);
+    return HttpResponse{200, fmt::format(R"({{"history":"{}","incidents":[{}],"next":{}}})"
+                                         "\n",
+                                         to_string(history), fmt::join(texts, ","), next.dump())};
+  });
   return {};
 }
 

@@ -54,23 +54,27 @@ std::optional<double> parse_calendar_time(const std::string& text, int day_offse
          static_cast<double>(fields.tm_gmtoff);
 }
 
-Result<WallTime> parse_time(std::string_view name, const std::string& value, WallTime now,
-                            int day_offset_s) {
+// Without `now`, an age is an error.
+Result<WallTime> parse_time(std::string_view name, std::string_view value,
+                            std::optional<WallTime> now, int day_offset_s) {
   std::string text = normalize_text(value);
   std::ranges::transform(text, text.begin(), [](unsigned char byte) { return toupper(byte); });
-  if (const std::optional<Duration> age = parse_age(text)) return now - *age;
+  if (const std::optional<Duration> age = parse_age(text); age && now) return *now - *age;
   double unix_s = 0;
   const char* end = text.data() + text.size();
   if (std::from_chars(text.data(), end, unix_s, std::chars_format::fixed).ptr != end)
     unix_s = parse_calendar_time(text, day_offset_s).value_or(0);
   if (unix_s >= kMinUnixSeconds && unix_s <= kMaxUnixSeconds) return WallTime(from_seconds(unix_s));
   return make_input_error(
-      "{} is {}; expected a date such as 2027-01-10, a time such as 2027-01-10T05:30:00Z, Unix "
-      "seconds, or an age such as 24h or 7d",
-      name, quote_text(value));
+      "{} is {}; expected a date such as 2027-01-10, a time such as 2027-01-10T05:30:00Z, {}", name,
+      quote_text(value), now ? "Unix seconds, or an age such as 24h or 7d" : "or Unix seconds");
 }
 
 }  // namespace
+
+Result<WallTime> parse_absolute_time(std::string_view text) {
+  return parse_time("the time", text, std::nullopt, 0);
+}
 
 Result<ListFilter> read_list_filter(const QueryParameters& query, WallTime now) {
   ListFilter filter;

@@ -25,6 +25,9 @@ struct ListFilter {
 // "24h" or "7d".
 Result<ListFilter> read_list_filter(const QueryParameters& query, WallTime now);
 
+// The same forms, except for an age. A date is the start of that day.
+Result<WallTime> parse_absolute_time(std::string_view text);
+
 // Reads `limit`, an integer from 1 to 1,000.
 Result<size_t> read_page_size(const QueryParameters& query, size_t default_size);
 

@@ -14,6 +14,7 @@ namespace bifrost {
 class Authenticator;
 class Manager;
 class Signer;
+class SummaryCache;
 
 inline constexpr size_t kMaxJsonBodyBytes = 1 << 20;
 inline constexpr size_t kMaxCaptureBytes = 64 << 20;
@@ -45,6 +46,7 @@ struct ApiCall {
   std::string if_match;                                // See api/versions.h.
   std::shared_ptr<const Authenticator> authenticator;  // These two are for a sign-in.
   const Signer* signer = nullptr;
+  SummaryCache* summaries = nullptr;  // For the list of incidents.
 
   // Returns the query parameter's value, which must be one of `choices`; by default the first.
   Result<std::string_view> get_choice(const std::string& name,

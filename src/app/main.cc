@@ -5,6 +5,7 @@
 #include "cli/completion_command.h"
 #include "cli/onboarding_commands.h"
 #include "cli/operator_commands.h"
+#include "cli/token_command.h"
 #include "common/command.h"
 
 int main(int argc, char** argv) {
@@ -17,6 +18,7 @@ int main(int argc, char** argv) {
   bifrost::add_daemon_commands(app);
   bifrost::add_operator_commands(app);
   bifrost::add_onboarding_commands(app);
+  bifrost::add_token_command(app);
   bifrost::add_config_command(app);
   bifrost::add_completion_command(app);
 

@@ -9,6 +9,11 @@ bool AccessScope::contains(const Prefix& destination) const {
   return next != prefixes.begin() && std::prev(next)->contains(destination);
 }
 
+bool AccessScope::overlaps(const Prefix& destination) const {
+  const auto next = std::ranges::upper_bound(prefixes, destination);
+  return contains(destination) || (next != prefixes.end() && destination.contains(*next));
+}
+
 std::shared_ptr<const AccessScope> make_scope(AccessScope scope) {
   std::vector<Prefix> prefixes = std::exchange(scope.prefixes, {});
   std::ranges::sort(prefixes);

@@ -33,6 +33,10 @@ bool describe_incident_change(const wire::IncidentRegister& value, wire::Event& 
     change.mutable_closed()->set_is_learned(true);
     event.set_actor(value.close().actor());
     event.set_original_unix_ms(value.close().unix_ms());
+  } else if (value.has_note()) {
+    *change.mutable_note() = value.note();
+    event.set_actor(value.note().actor());
+    event.set_original_unix_ms(value.note().unix_ms());
   }
   if (value.covers_all_vectors()) change.set_covers_all_vectors(true);
   if (value.is_refused()) change.set_is_refused(true);

@@ -139,7 +139,8 @@ void IncidentCatalog::apply_close(const wire::IncidentRegister::Close& close, Ve
     if (record.closure && record.closure->version <= version) return;
     if (record.closure) closings_.erase({record.closure->version, record.id});
     record.closure = {version, std::move(closure)};
-    if (&record == &primary) closings_.emplace(version, record.id);
+    if (&record == &primary) closings_[{version, record.id}] = &record;
+    min_listed_version_.reset();
   };
   Closure closure{from_unix_ms(close.unix_ms()), close.actor(), primary.id};
   for (const std::string& id : close.merged_incident_ids()) {
@@ -157,9 +158,10 @@ void IncidentCatalog::remove_record(const std::string& id) {
   const auto record = records_.extract(id);
   if (!record) return;
   if (const auto& closure = record.mapped().closure) closings_.erase({closure->version, id});
+  min_listed_version_.reset();
   // The remaining entries of the merged identifiers only say that they are closed.
   for (const std::string& merged_id : record.mapped().closed_merged_ids) {
-    if (find_record(merged_id) == nullptr) records_.erase(merged_id);
+    if (find_record(merged_id) == nullptr) remove_record(merged_id);
   }
   open_ids_.erase({record.mapped().filter.destination, id});
   if (groups_ && groups_->primaries_by_id.contains(id)) groups_.reset();
@@ -197,8 +199,10 @@ void IncidentCatalog::apply_event(const wire::Event& event) {
 }
 
 bool IncidentCatalog::keeps_findings(const IncidentRecord& record) const {
-  return !record.closure || closings_.size() <= kMaxListedClosedIncidents ||
-         record.closure->version >= std::prev(closings_.end(), kMaxListedClosedIncidents)->first;
+  if (!record.closure || closings_.size() <= kMaxListedClosedIncidents) return true;
+  if (!min_listed_version_)
+    min_listed_version_ = std::prev(closings_.end(), kMaxListedClosedIncidents)->first.first;
+  return record.closure->version >= *min_listed_version_;
 }
 
 void IncidentCatalog::remove_old_findings() {
@@ -209,7 +213,7 @@ void IncidentCatalog::remove_old_findings() {
     record->second.snapshots.clear();
     record->second.final_state.reset();
   };
-  const std::string& id = std::prev(closings_.end(), kMaxListedClosedIncidents + 1)->second;
+  const std::string& id = std::prev(closings_.end(), kMaxListedClosedIncidents + 1)->second->id;
   clear_findings(id);
   std::ranges::for_each(records_.at(id).closed_merged_ids, clear_findings);
 }
@@ -217,7 +221,7 @@ void IncidentCatalog::remove_old_findings() {
 std::vector<std::string> IncidentCatalog::list_expired_ids() const {
   std::vector<std::string> ids;
   size_t later_count = closings_.size();
-  for (const std::string& id : closings_ | std::views::values) {
+  for (const std::string& id : closings_ | std::views::keys | std::views::values) {
     if (--later_count == 0 ||
         records_.size() <= open_ids_.size() + ids.size() + kMaxClosedRecordCount) {
       break;
@@ -265,7 +269,7 @@ std::vector<const IncidentRecord*> IncidentCatalog::get_closed_primaries(size_t 
   std::vector<const IncidentRecord*> primaries;
   for (auto closing = closings_.rbegin();
        closing != closings_.rend() && primaries.size() < max_count; ++closing) {
-    if (const IncidentRecord* record = find_record(closing->second)) primaries.push_back(record);
+    if (closing->second->alert) primaries.push_back(closing->second);
   }
   return primaries;
 }

@@ -260,8 +260,10 @@ class IncidentCatalog {
 
   TargetTable target_table_;
   std::map<std::string, IncidentRecord> records_;
-  std::set<std::pair<Prefix, std::string>> open_ids_;   // With their destinations.
-  std::set<std::pair<Version, std::string>> closings_;  // Of the closed primaries.
+  std::set<std::pair<Prefix, std::string>> open_ids_;  // With their destinations.
+  // The closed primaries, and the version of the oldest one that keeps its findings.
+  std::map<std::pair<Version, std::string>, const IncidentRecord*> closings_;
+  mutable std::optional<Version> min_listed_version_;  // Filled on first use.
   bool is_history_verified_ = false;
   // Records affect each other only if their destinations overlap, so a change regroups only those.
   mutable std::optional<Groups> groups_;

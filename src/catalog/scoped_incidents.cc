@@ -41,7 +41,12 @@ size_t count_recent_scoped_records(const IncidentCatalog& catalog, const AccessS
 std::vector<const IncidentRecord*> list_roots(const IncidentCatalog& catalog,
                                               const IncidentRecord& primary,
                                               const AccessScope* scope) {
-  if (scope == nullptr || scope->contains(primary.filter.destination)) return {&primary};
+  if (scope == nullptr) return {&primary};
+  if (!scope->overlaps(primary.filter.destination) ||
+      (primary.closure && primary.closure->value.time < scope->history_start_time)) {
+    return {};
+  }
+  if (scope->contains(primary.filter.destination)) return {&primary};
   std::vector<const IncidentRecord*> records = catalog.get_records(primary);
   std::erase_if(records, [&](const IncidentRecord* record) {
     return record->sole_member || !scope->contains(record->filter.destination);
@@ -150,7 +155,8 @@ Result<> check_scoped_note(const IncidentCatalog& catalog, const AccessScope& sc
     });
   }
   if (note_count < kMaxDailyScopedNoteCount) return {};
-  return make_error(ErrorCode::kForbidden, "this token's prefixes have had {} notes within 24 hours",
+  return make_error(ErrorCode::kForbidden,
+                    "this token's prefixes have had {} notes within 24 hours",
                     kMaxDailyScopedNoteCount);
 }
 

@@ -161,7 +161,10 @@ void ManagerProcess::handle_request(const HttpRequest& request,
       {.name = "simulation", .role = TokenRole::kOperator},
       ApiReply([respond](const ResponseBuilder& build) { respond(read_body_stream(build())); }),
       loop.now(),
-      std::string(get_header(request.headers, "If-Match"))};
+      std::string(get_header(request.headers, "If-Match")),
+      nullptr,
+      nullptr,
+      &summaries_};
   // The request waits in the socket while the process is paused.
   loop.deliver_input(
       [this, call, route = match.route] { calls_.push(make_queued_call(manager_, *route, call)); });

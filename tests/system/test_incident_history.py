@@ -127,6 +127,7 @@ def test_confirmed_note_outlasts_the_disks_of_both_managers(start_lab: Any) -> N
         manager.restart()
     second.wait_until_ready()
     assert [note["text"] for note in second.get(path)["notes"]] == ["first", "second"]
+    wait_until(lambda: len(second.get("/v1/audit?action=note_added&actor=lab")["records"]) >= 2)
 
     first.kill()
     lab.get_enforcer(VICTIM_ASN).kill()

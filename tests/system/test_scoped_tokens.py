@@ -1,12 +1,16 @@
 """Tokens that are scoped to prefixes, on real daemons."""
 
 import json
+import os
+import signal
+import subprocess
 import time
+from pathlib import Path
 from typing import Any
 
 import pytest
 
-from support.lab import Manager, send_request, wait_until
+from support.lab import BIN_DIRECTORY, Manager, run_program, send_request, wait_until
 from support.openapi import OPENAPI, OPERATIONS, CheckedClient, assert_error
 from support.operator import add_scoped_token, run_cli, wait_for_limits
 from support.scenarios import VICTIM, VICTIM_ASN, make_chain, make_flood
@@ -118,6 +122,15 @@ def test_customer_sees_only_its_own_incidents_also_within_a_wider_one(start_lab:
     assert second.request("DELETE", f"/v1/incidents/{wide_id}").status == 200
     assert get_incident(second)["state"] == "closed"
     assert_isolation(second, wide_id)
+
+    # A list's cached element follows the final drop counts, which arrive after the close.
+    def is_list_current() -> bool:
+        (summary,) = second.get("/v1/incidents")["incidents"]
+        return bool(summary["limits"] == second.get(f"/v1/incidents/{wide_id}")["limits"])
+
+    for _ in range(4):
+        wait_until(is_list_current)
+        time.sleep(0.5)
     assert 0 < get_incident(second)["volumes"]["offered_packets"] < 600 * lab.get_time_s()
 
 
@@ -183,3 +196,46 @@ def test_customers_close_does_not_silence_the_detector(start_lab: Any) -> None:
     assert manager.request("DELETE", path, token=red).status == 200
     (incident,) = wait_until(lambda: manager.get("/v1/incidents?state=open")["incidents"])
     assert incident["opened_by"].startswith("detector")
+
+
+def test_added_token_works_after_a_reload_and_hides_earlier_incidents(
+    isolated_namespace: Any, tmp_path: Path
+) -> None:
+    def run_command(command: str, expected_status: int = 0) -> str:
+        environment = {**os.environ, "BIFROST_CONFIG": "member/manager.toml"}
+        result = run_program("bifrost", *command.split(), cwd=tmp_path, env=environment)
+        assert result.returncode == expected_status, result.stderr
+        return str(result.stdout + result.stderr)
+
+    for command in (
+        "member init -d member --asn 64512 --name A --contact a@a.example --prefix 198.18.0.0/22 "
+        "--manager 127.0.0.1:7400",
+        "alliance keygen signer.key",
+        "alliance create signer.pub",
+        "roster add member/member.toml",
+        "roster sign --key signer.key",
+        "roster install roster.toml --trust alliance.toml -d member",
+    ):
+        run_command(command)
+    config_file = tmp_path / "member/manager.toml"
+    config_file.write_text(config_file.read_text().replace("/var/lib", str(tmp_path)))
+    arguments = [BIN_DIRECTORY / "bifrost", "manager", "--config", config_file]
+    with subprocess.Popen(arguments) as manager:
+        try:
+            wait_until(lambda: send_request("GET", "http://127.0.0.1:7480/healthz").status == 200)
+            earlier_id = json.loads(run_command(f"alert {VICTIM} --vector udp --json"))["id"]
+            run_command(f"incident close {earlier_id}")
+            time.sleep(1)  # history_since has whole seconds.
+            run_command("token add red -d member", expected_status=2)
+            run_command(f"token add red -d member --prefix {RED_PREFIX},2001:db8::/48")
+            assert "red" in run_command("token add red -d member --unscoped", expected_status=1)
+            manager.send_signal(signal.SIGHUP)
+            wait_until(lambda: "api.tokens[red].prefixes" in run_command("audit"))
+            option = "--token-file member/manager/red.token"
+            assert f"{RED_PREFIX}, 2001:db8::/48" in run_command(f"whoami {option}")
+            assert "No incidents" in run_command(f"incident list {option}")
+            assert "HTTP 404" in run_command(f"incident export {earlier_id} {option}", 1)
+            assert "is open" in run_command(f"alert {VICTIM} --vector udp {option}")
+            assert "all" in run_command("whoami")
+        finally:
+            manager.kill()

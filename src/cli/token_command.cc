@@ -1,0 +1,98 @@
+#include "cli/token_command.h"
+
+#include <fmt/chrono.h>
+#include <sodium.h>
+
+#include "api/api_config.h"
+#include "cli/api_commands.h"
+#include "onboarding/file_changes.h"
+#include "onboarding/member_layout.h"
+
+namespace bifrost {
+namespace {
+
+struct TokenArguments {
+  std::string directory = kDefaultMemberDirectory;
+  std::string name;
+  std::string role = "operator";
+  std::vector<std::string> prefixes;
+};
+
+Result<std::set<std::filesystem::path>> list_manager_files(const std::filesystem::path& directory) {
+  std::set<std::filesystem::path> files;
+  std::error_code error;
+  for (const std::filesystem::path& file : std::filesystem::directory_iterator(directory, error)) {
+    const std::string stem = file.stem();
+    if (file.extension() == ".toml" && stem.substr(0, stem.find('-')) == "manager")
+      files.insert(file);
+  }
+  if (!files.empty()) return files;
+  return make_input_error("{} has no manager configuration; see `bifrost member init`",
+                          directory.native());
+}
+
+Result<std::string> format_token_table(const TokenArguments& arguments, const std::string& file) {
+  std::vector<std::string> prefixes;
+  for (const std::string& text : arguments.prefixes) {
+    BIFROST_ASSIGN(const Prefix prefix, parse_prefix(text));
+    prefixes.push_back(quote_toml(to_string(prefix)));
+  }
+  std::string table =
+      fmt::format("\n[[api.tokens]]\nname = {}\nrole = {}\nfile = {}\n", quote_toml(arguments.name),
+                  quote_toml(arguments.role), quote_toml(file));
+  if (prefixes.empty()) return table;
+  return table + fmt::format("prefixes = [{}]\nhistory_since = \"{:%FT%TZ}\"\n",
+                             fmt::join(prefixes, ", "), fmt::gmtime(std::time(nullptr)));
+}
+
+std::string generate_api_token() {
+  std::array<uint8_t, 24> bytes{};
+  randombytes_buf(bytes.data(), bytes.size());
+  return fmt::format("{:02x}\n", fmt::join(bytes, ""));
+}
+
+Result<> add_token(const TokenArguments& arguments) {
+  BIFROST_TRY(validate_name(arguments.name));
+  const std::filesystem::path directory = arguments.directory;
+  const std::string token_file = fmt::format("manager/{}.token", arguments.name);
+  BIFROST_ASSIGN(const std::string table, format_token_table(arguments, token_file));
+  BIFROST_ASSIGN(const auto config_files, list_manager_files(directory));
+  BIFROST_TRY(require_absent(directory / token_file));
+  FileChanges changes = {{directory / token_file, generate_api_token(), FileMode::kDaemonSecret}};
+  for (const std::filesystem::path& file : config_files) {
+    BIFROST_ASSIGN(const TomlTable root, read_toml_file(file));
+    const std::vector<TokenConfig> tokens = read_api_config(root).tokens;
+    if (std::ranges::count(tokens, arguments.name, &TokenConfig::name) > 0)
+      return make_input_error("{} already has a token {}", file.native(), arguments.name);
+    BIFROST_ASSIGN(changes.emplace_back(), append_toml(file, table));
+  }
+  BIFROST_TRY(write_changes(changes));
+  for (const FileChange& change : changes) fmt::print("wrote {}\n", change.path.native());
+  fmt::print("Copy the files to the managers' hosts, then: systemctl reload 'bifrost-*'\n");
+  return {};
+}
+
+}  // namespace
+
+void add_token_command(CLI::App& app) {
+  CLI::App& group = *app.add_subcommand("token", "Manage API tokens")->require_subcommand(1);
+  CLI::App& command =
+      *group.add_subcommand("add", "Create a token, and add it to each manager's configuration");
+  const auto arguments = std::make_shared<TokenArguments>();
+  command.add_option("name", arguments->name, "The actor in the audit log")->required();
+  command.add_option("--role", arguments->role)
+      ->transform(make_choice_validator({"operator", "read_only"}))
+      ->capture_default_str();
+  command
+      .add_option("-d,--directory", arguments->directory, "The member's configuration directory")
+      ->type_name("DIRECTORY")
+      ->capture_default_str();
+  auto* scope = command.add_option_group("Scope")->require_option(1);
+  scope->add_option("--prefix", arguments->prefixes, "What a customer may see and alert")
+      ->type_name("PREFIX")
+      ->delimiter(',');
+  scope->add_flag("--unscoped")->description("Access to the whole member");
+  set_command_action(command, [arguments] { return add_token(*arguments); });
+}
+
+}  // namespace bifrost
