@@ -110,6 +110,9 @@ Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attem
 - [http-api](http-api.md): A responsive API during a storm of traces.
 - [console](console.md): A readable attack path, and safe confirmations.
 - [notifications](notifications.md): The webhook and the abuse report.
+- [scoped-tokens](scoped-tokens.md): What a customer sees of incidents that span customers, and its quotas.
+- [sign-in](sign-in.md): OpenID Connect, and sessions that every replica accepts.
+- [timelines](timelines.md): Timelines and volumes without a further write, notes, and lists of 10,000 incidents.
 - [alert-sources](alert-sources.md): What to take from FastNetMon and Alertmanager.
 - [default-settings](default-settings.md): Caveats that excused a wrong default.
 

@@ -1,7 +1,8 @@
 // The forged requests of a reflection: at the victim, and on this member's own links.
 import {callApi} from './api.js';
 import {
-  renderAction, renderBadge, renderCard, renderMember, renderNote, renderReportButton, renderTable,
+  renderBadge, renderCard, renderMember, renderMemberAction, renderNote, renderReportButton,
+  renderTable,
 } from './components.js';
 import {openDialog} from './dialog.js';
 import {h} from './dom.js';
@@ -33,7 +34,7 @@ function renderRequestAction(context, incident, entry) {
   if (state === 'ended' || entry.origin === 'boundary' || incident.mode === 'observe') return false;
   const [label, mode] = state === 'proposed' ? ['Order', 'ordered'] :
     state === 'lifted' ? ['Reset', 'automatic'] : ['Lift', 'lifted'];
-  return renderAction(context, 'secondary', label, () => openDialog(context, {
+  return renderMemberAction(context, 'secondary', label, () => openDialog(context, {
     title: `${label} the limit on the requests at ${link} of AS${asn}?`,
     content: [
       h('p', {}, entry.match),

@@ -45,7 +45,7 @@ class IncidentSelector {
   // Returns the first `max_count` after `cursor`.
   auto select_closed_roots(const std::optional<ClosedIncidentKey>& cursor, size_t max_count) const {
     std::map<ClosedIncidentKey, const IncidentRecord*, std::greater<>> roots;
-    for (const IncidentRecord* primary : catalog_.get_closed_primaries(SIZE_MAX)) {
+    for (const IncidentRecord* primary : catalog_.view_closed_primaries()) {
       const uint64_t time_us = primary->closure->version.time_us;
       if (cursor && time_us > cursor->first) continue;
       if (roots.size() >= max_count && time_us < roots.rbegin()->first.first) break;
@@ -60,7 +60,9 @@ class IncidentSelector {
 
   std::vector<const IncidentRecord*> select_roots(const IncidentRecord& primary) const {
     const WallTime close_time = primary.closure ? primary.closure->value.time : WallTime::max();
-    if (!filter_.selects_destination(primary.filter.destination) ||
+    const bool has_one_record = primary.closure && primary.closed_merged_ids.empty();
+    if ((has_one_record && primary.opened_at >= filter_.end_time) ||
+        !filter_.selects_destination(primary.filter.destination) ||
         close_time < filter_.start_time) {
       return {};
     }

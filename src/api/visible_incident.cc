@@ -42,9 +42,17 @@ void restrict_findings(const TrafficFilter& target, VisibleIncident& incident) {
     status.set_incident_id(view.id);
     return !is_own;
   };
-  for (int index = findings.limits_size() - 1; index >= 0; --index) {
-    if (restrict_lease(*findings.mutable_limits(index)))
-      findings.mutable_limits()->DeleteSubrange(index, 1);
+  for (auto* leases : {findings.mutable_limits(), findings.mutable_request_limits()}) {
+    for (int index = leases->size() - 1; index >= 0; --index) {
+      if (restrict_lease(leases->at(index))) leases->DeleteSubrange(index, 1);
+    }
+  }
+  erase_messages_if(findings.mutable_reflections(), [&](const wire::Reflection& reflection) {
+    const Result<Prefix> source = from_wire(reflection.filter().source());
+    return !source || !target.destination.contains(*source);
+  });
+  for (wire::Reflection& reflection : *findings.mutable_reflections()) {
+    for (auto& member : *reflection.mutable_unreached()) member.clear_detail();
   }
   if (findings.has_redirect()) {
     // What remains of the scrubber's capacity shows the other customers' floods.
@@ -127,6 +135,7 @@ IncidentView IncidentReader::build_part_view(const IncidentRecord& root) {
   if (is_new) whole->second = build_view_(primary);
   const wire::IncidentFindings& findings = whole->second.findings;
   *view.findings.mutable_limits() = findings.limits();
+  *view.findings.mutable_request_limits() = findings.request_limits();
   *view.findings.mutable_limit_history() = findings.limit_history();
   if (findings.has_redirect() && !view.findings.has_redirect())
     *view.findings.mutable_redirect() = findings.redirect();

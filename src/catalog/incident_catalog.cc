@@ -267,9 +267,9 @@ const std::vector<const IncidentRecord*>& IncidentCatalog::get_open_primaries() 
 
 std::vector<const IncidentRecord*> IncidentCatalog::get_closed_primaries(size_t max_count) const {
   std::vector<const IncidentRecord*> primaries;
-  for (auto closing = closings_.rbegin();
-       closing != closings_.rend() && primaries.size() < max_count; ++closing) {
-    if (closing->second->alert) primaries.push_back(closing->second);
+  for (const IncidentRecord* primary : view_closed_primaries()) {
+    if (primaries.size() == max_count) break;
+    primaries.push_back(primary);
   }
   return primaries;
 }

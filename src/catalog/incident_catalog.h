@@ -14,6 +14,7 @@
 
 #include <map>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <string>
 #include <vector>
@@ -179,6 +180,12 @@ class IncidentCatalog {
   std::vector<const IncidentRecord*> find_member_aggregates(const IncidentRecord& target) const;
   // Newest first.
   std::vector<const IncidentRecord*> get_closed_primaries(size_t max_count) const;
+  // The same as a lazy range.
+  auto view_closed_primaries() const {
+    return closings_ | std::views::reverse | std::views::values |
+           std::views::filter(
+               [](const IncidentRecord* record) { return record->alert.has_value(); });
+  }
   std::set<std::string> get_merged_ids(const IncidentRecord& primary) const;
   // Returns `primary` and those of its merged records whose opening has arrived.
   std::vector<const IncidentRecord*> get_records(const IncidentRecord& primary) const;

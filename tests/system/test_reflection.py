@@ -9,7 +9,7 @@ from support.browser import Console
 from support.enforcement import list_leases, wait_for_leases
 from support.lab import Lab, wait_until
 from support.openapi import CheckedClient
-from support.operator import run_cli
+from support.operator import add_scoped_token, run_cli
 from support.reflections import (
     QUERY_PATH,
     SERVICES,
@@ -94,6 +94,11 @@ def test_reports_show_both_legs_and_the_close_ends_the_lease(start_lab: LabFacto
 
     report = run_cli(victim, "incident", "show", incident["id"])
     assert "b-edge" in report and "Requests to CLDAP reflectors on port 389" in report
+    token = add_scoped_token([victim], "customer", [VICTIM_IPV6])
+    export = run_cli(victim, "incident", "export", incident["id"], f"--token={token}", "--json")
+    assert export["incident"]["reflections"][0]["entries"][0]["state"] == "limited"
+    timeline_command = ["incident", "timeline", incident["id"], f"--token={token}"]
+    wait_until(lambda: "link d-edge of AS" in run_cli(victim, *timeline_command))
     (lease,) = list_leases(ingress)
     abuse_report = run_cli(ingress, "lease", "report", lease["id"])
     assert f"from {VICTIM_IPV6} to CLDAP reflectors" in abuse_report and "BCP 38" in abuse_report

@@ -228,6 +228,7 @@ void TimelineRecorder::record_limits(const wire::IncidentFindings& findings, int
     }
   };
   std::ranges::for_each(findings.limits(), record_lease);
+  std::ranges::for_each(findings.request_limits(), record_lease);
   if (findings.has_redirect()) record_lease(findings.redirect().lease());
   for (const int index : latest_indexes_ | std::views::values) {
     if (current_indexes.contains(index) || !is_held(timeline_.transitions(index).state())) continue;
