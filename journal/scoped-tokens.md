@@ -40,6 +40,7 @@ A part cannot be closed: the wider rule would stay, and the customer would belie
 | `If-Match` may be 4 s ahead of the newest version, so each change could move the member's versions 4 s further from its clocks | A scoped one is compared with the wall clock |
 | Traces and uploads cost every member a signed answer, and steer the evidence | Closed. The manager samples at its own probes |
 | Errors of the services name counts, paths and wider identifiers | The dispatcher replaces the text of each 409 and 5xx |
+| The timeline of a week-long incident scans the event log on the thread that commits | One scan per scope at a time, and four in all |
 | More accounts for more requests | The rate is per set of prefixes, not per name |
 | A prefix is reassigned, and its new holder reads the old one's notes | `history_since`, which `token add` writes |
 

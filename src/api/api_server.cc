@@ -7,8 +7,8 @@
 
 #include "api/authenticator.h"
 #include "api/route_dispatch.h"
+#include "api/route_state.h"
 #include "api/scope_limiter.h"
-#include "api/summary_cache.h"
 #include "common/metrics.h"
 #include "manager/manager.h"
 #include "rpc/asio_loop.h"
@@ -139,7 +139,7 @@ class ThreadedApiServer final : public ApiServer {
                  std::string(get_header(request.headers, "if-match")),
                  authenticator_,
                  &signer_,
-                 &summaries_};
+                 &route_state_};
     QueuedCall queued = make_queued_call(manager_, route, std::move(call));
     // A change takes effect even if its client no longer waits for the response.
     if (request.method == "GET") queued.cancellation = request.disconnection;
@@ -193,7 +193,7 @@ class ThreadedApiServer final : public ApiServer {
   std::map<uint64_t, PendingRequest> pending_requests_;
   uint64_t next_request_id_ = 0;
 
-  SummaryCache summaries_;  // Used only on the manager's loop.
+  RouteState route_state_;  // Used only on the manager's loop.
   CallQueue queue_;
   std::thread thread_;
 };

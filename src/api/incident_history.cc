@@ -1,5 +1,6 @@
 #include "api/incident_history.h"
 
+#include "api/route_state.h"
 #include "common/protocol_limits.h"
 #include "incident/findings/stored_findings.h"
 #include "manager/manager.h"
@@ -158,17 +159,17 @@ Result<> send_incident_history(
     range.extend(catalog.get_records(primary), &IncidentRecord::last_logical_time,
                  to_milliseconds(kMaxRuleLifetime));
   }
-  const auto send_response = [&manager, scan, token = call.token, id = call.id, reply = call.reply,
-                              build_response = std::move(build_response)](
-                                 const Result<std::vector<wire::Event>>& result) {
-    Result<IncidentHistory> history =
-        result.and_then([&](const auto&) { return build_history(manager, token, id, *scan); });
-    if (!history) return reply.send_error(history.error());
-    reply.send([build_response, history = std::move(*history),
-                converter = IncidentConverter(manager)] {
-      return build_response(history, converter);
-    });
-  };
+  const auto send_response =
+      [&manager, scan, token = call.token, id = call.id, reply = call.reply,
+       build_response = std::move(build_response)](const Result<std::vector<wire::Event>>& result) {
+        Result<IncidentHistory> history =
+            result.and_then([&](const auto&) { return build_history(manager, token, id, *scan); });
+        if (!history) return reply.send_error(history.error());
+        reply.send([build_response, history = std::move(*history),
+                    converter = IncidentConverter(manager)] {
+          return build_response(history, converter);
+        });
+      };
   if (range.last == 0) {
     send_response({});
     return {};
@@ -178,7 +179,14 @@ Result<> send_incident_history(
     scan->add_event(event);
     return event.logical_time() < range.first;
   };
-  manager.get_log().read_backward({range.last + 1}, 1, visit_event, send_response);
+  const std::shared_ptr<const AccessScope> scope = call.token.scope;
+  if (scope) BIFROST_TRY(call.state->scans.begin_scan(*scope));
+  manager.get_log().read_backward(
+      {range.last + 1}, 1, visit_event,
+      [send_response, scope, state = call.state](const Result<std::vector<wire::Event>>& result) {
+        if (scope) state->scans.end_scan(*scope);
+        send_response(result);
+      });
   return {};
 }
 

@@ -2,7 +2,7 @@
 
 #include "api/list_filter.h"
 #include "api/resources.h"
-#include "api/summary_cache.h"
+#include "api/route_state.h"
 #include "common/text.h"
 #include "manager/manager.h"
 
@@ -95,7 +95,8 @@ Result<> list_incidents(Manager& manager, const ApiCall& call) {
   IncidentReader reader(manager, call.token, false);
   std::vector<std::shared_ptr<IncidentSummary>> summaries;
   const auto add_summary = [&](const IncidentRecord* root) {
-    auto summary = call.summaries->get_summary(catalog, *root, call.token.scope != nullptr, reader);
+    auto summary =
+        call.state->summaries.get_summary(catalog, *root, call.token.scope != nullptr, reader);
     if (state != (summary->is_open() ? "closed" : "open")) summaries.push_back(std::move(summary));
   };
   if (state != "closed" && !cursor)

@@ -14,7 +14,7 @@ namespace bifrost {
 class Authenticator;
 class Manager;
 class Signer;
-class SummaryCache;
+struct RouteState;
 
 inline constexpr size_t kMaxJsonBodyBytes = 1 << 20;
 inline constexpr size_t kMaxCaptureBytes = 64 << 20;
@@ -46,7 +46,7 @@ struct ApiCall {
   std::string if_match;                                // See api/versions.h.
   std::shared_ptr<const Authenticator> authenticator;  // These two are for a sign-in.
   const Signer* signer = nullptr;
-  SummaryCache* summaries = nullptr;  // For the list of incidents.
+  RouteState* state = nullptr;
 
   // Returns the query parameter's value, which must be one of `choices`; by default the first.
   Result<std::string_view> get_choice(const std::string& name,

@@ -21,4 +21,9 @@ Result<> ScopeLimiter::admit_request(const AccessScope& scope, bool is_change, T
   return make_error(ErrorCode::kBusy, "the manager is overloaded");
 }
 
+Result<> ScanLimiter::begin_scan(const AccessScope& scope) {
+  if (scopes_.size() < kMaxScanCount && scopes_.insert(scope.prefixes).second) return {};
+  return make_error(ErrorCode::kBusy, "the event log is being read for {} scopes", scopes_.size());
+}
+
 }  // namespace bifrost

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "catalog/access_scope.h"
 #include "common/token_bucket.h"
@@ -32,6 +33,20 @@ class ScopeLimiter {
 
   std::map<std::vector<Prefix>, Budget> budgets_;
   TokenBucket total_reads_{kTotalReadsPerSecond, {}};
+};
+
+// A scan of the event log shares a thread with the commits, and each scan in progress delays them
+// by one step. A scope therefore gets one at a time. Use it on the manager's loop.
+class ScanLimiter {
+ public:
+  static constexpr size_t kMaxScanCount = 4;  // Of all scopes.
+
+  // Fails with kBusy. After a success, call end_scan().
+  Result<> begin_scan(const AccessScope& scope);
+  void end_scan(const AccessScope& scope) { scopes_.erase(scope.prefixes); }
+
+ private:
+  std::set<std::vector<Prefix>> scopes_;
 };
 
 }  // namespace bifrost

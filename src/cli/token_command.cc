@@ -1,12 +1,12 @@
 #include "cli/token_command.h"
 
 #include <fmt/chrono.h>
-#include <sodium.h>
 
 #include "api/api_config.h"
 #include "cli/api_commands.h"
 #include "onboarding/file_changes.h"
 #include "onboarding/member_layout.h"
+#include "onboarding/member_setup.h"
 
 namespace bifrost {
 namespace {
@@ -45,12 +45,6 @@ Result<std::string> format_token_table(const TokenArguments& arguments, const st
                              fmt::join(prefixes, ", "), fmt::gmtime(std::time(nullptr)));
 }
 
-std::string generate_api_token() {
-  std::array<uint8_t, 24> bytes{};
-  randombytes_buf(bytes.data(), bytes.size());
-  return fmt::format("{:02x}\n", fmt::join(bytes, ""));
-}
-
 Result<> add_token(const TokenArguments& arguments) {
   BIFROST_TRY(validate_name(arguments.name));
   const std::filesystem::path directory = arguments.directory;
@@ -58,7 +52,7 @@ Result<> add_token(const TokenArguments& arguments) {
   BIFROST_ASSIGN(const std::string table, format_token_table(arguments, token_file));
   BIFROST_ASSIGN(const auto config_files, list_manager_files(directory));
   BIFROST_TRY(require_absent(directory / token_file));
-  FileChanges changes = {{directory / token_file, generate_api_token(), FileMode::kDaemonSecret}};
+  FileChanges changes = {{directory / token_file, generate_token(), FileMode::kDaemonSecret}};
   for (const std::filesystem::path& file : config_files) {
     BIFROST_ASSIGN(const TomlTable root, read_toml_file(file));
     const std::vector<TokenConfig> tokens = read_api_config(root).tokens;

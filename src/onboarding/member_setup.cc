@@ -13,12 +13,6 @@ using std::filesystem::path;
 
 constexpr uint16_t kDefaultEnforcerPort = 7420;
 
-std::string generate_token() {
-  std::array<uint8_t, 24> bytes;
-  randombytes_buf(bytes.data(), bytes.size());
-  return fmt::format("{:02x}\n", fmt::join(bytes, ""));
-}
-
 }  // namespace
 
 Result<Endpoint> choose_address(const Member& member, const std::optional<Endpoint>& address,
@@ -27,6 +21,12 @@ Result<Endpoint> choose_address(const Member& member, const std::optional<Endpoi
   if (member.managers.size() == 1) return Endpoint{"127.0.0.1", default_port};
   return make_input_error("--{} is required: all {} managers must be able to reach that address",
                           role, member.managers.size());
+}
+
+std::string generate_token() {
+  std::array<uint8_t, 24> bytes;
+  randombytes_buf(bytes.data(), bytes.size());
+  return fmt::format("{:02x}\n", fmt::join(bytes, ""));
 }
 
 Result<FileChanges> initialize_member(const path& directory, const MemberSetup& setup) {

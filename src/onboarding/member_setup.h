@@ -27,6 +27,9 @@ struct LinkSetup {
   std::vector<uint32_t> ifindexes;
 };
 
+// Returns the content of a new API token file.
+std::string generate_token();
+
 // Fails rather than replace an existing file.
 Result<FileChanges> initialize_member(const std::filesystem::path& directory,
                                       const MemberSetup& setup);

@@ -164,7 +164,7 @@ void ManagerProcess::handle_request(const HttpRequest& request,
       std::string(get_header(request.headers, "If-Match")),
       nullptr,
       nullptr,
-      &summaries_};
+      &route_state_};
   // The request waits in the socket while the process is paused.
   loop.deliver_input(
       [this, call, route = match.route] { calls_.push(make_queued_call(manager_, *route, call)); });

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "api/call_queue.h"
-#include "api/summary_cache.h"
+#include "api/route_state.h"
 #include "dataplane/socket_data_plane.h"
 #include "enforcer/enforcer_service.h"
 #include "http/http_message.h"
@@ -26,7 +26,7 @@ class ManagerProcess final : public Process {
   RosterHolder roster_;
   FakeSigner signer_;
   Manager manager_;
-  SummaryCache summaries_;
+  RouteState route_state_;
   CallQueue calls_;
 };
 

@@ -10,7 +10,7 @@ import pytest
 
 from support.enforcement import INGRESS_ASN, list_leases, wait_for_leases
 from support.lab import BIN_DIRECTORY, Lab, Node, run_program, wait_until
-from support.operator import wait_for_limits
+from support.operator import append_settings, wait_for_limits
 from support.reflections import SPOOFER_ASN, make_reflection, wait_for_request_entry
 from support.scenarios import VICTIM, VICTIM_ASN, make_alert, make_chain, make_flood
 
@@ -189,3 +189,26 @@ def test_previous_release_installs_no_rule_for_a_reflections_requests(
         assert entry["boundary_asn"] == SPOOFER_ASN
         (member,) = incident["reflections"][0]["unreached"]
         assert member["asn"] == SPOOFER_ASN
+
+
+def test_notes_and_policy_records_pass_through_a_replica_of_the_previous_release(
+    start_previous_release,
+):
+    lab = start_previous_release(make_chain(flows=[make_flood()], alerts=[make_alert()]))
+    new, old = (lab.get_manager(VICTIM_ASN, index) for index in (0, 1))
+    path = "/v1/incidents/" + wait_for_limits(old, {"b-edge": "active"})["id"]
+    upgrade_node(new)
+    new.wait_until_ready()
+    append_settings(new, '[[prefixes]]\nprefix = "198.18.1.0/24"\ncapacity_pps = 1000\n')
+    send_change(new, "POST", path + "/notes", {"text": "during the upgrade"})
+    assert old.get("/v1/audit")["records"] and old.get(path)["state"] == "open"
+    send_change(old, "DELETE", path)
+
+    for node in new, lab.get_enforcer(VICTIM_ASN):
+        node.kill()
+        shutil.rmtree(node.data_directory)
+    upgrade_node(old)
+    events = wait_until(lambda: old.request("GET", path + "/timeline").body.get("events"))
+    names = [event["event"] for event in events if "actor" in event]
+    assert names == ["incident_opened", "note", "incident_closed"]
+    assert len(old.get("/v1/audit?action=policy_changed")["records"]) == 1

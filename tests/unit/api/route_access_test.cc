@@ -63,6 +63,19 @@ TEST(ScopeLimiterTest, PollingDelaysNeitherAlertsNorOtherScopes) {
   EXPECT_EQ(count_admitted(first, true, now + 1s), 1);
 }
 
+TEST(ScanLimiterTest, AdmitsOneScanPerScopeAndFourInAll) {
+  const auto make_host_scope = [](int host) {
+    return AccessScope{{parse_prefix(fmt::format("198.18.0.{}", host)).value()}};
+  };
+  ScanLimiter limiter;
+  for (int host = 0; host < 5; ++host) {
+    EXPECT_EQ(limiter.begin_scan(make_host_scope(host)).has_value(), host < 4);
+    EXPECT_FALSE(limiter.begin_scan(make_host_scope(host)));
+  }
+  limiter.end_scan(make_host_scope(0));
+  EXPECT_TRUE(limiter.begin_scan(make_host_scope(4)));
+}
+
 TEST(RouteAccessTest, RouteWithoutADeclarationIsClosedToScopedTokens) {
   const Route route{"GET", "/v1/new", nullptr, Access::kReadOnly};
   EXPECT_TRUE(check_access(route, {"staff", TokenRole::kReadOnly}));
