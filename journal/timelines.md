@@ -32,3 +32,10 @@ one of two concurrent notes. Notes cannot be deleted, because the audit log keep
 
 ## Lists with 10,000 incidents
 
+
+The worst gap was the unfiltered list, because it ran on the event loop and the console polls it: 251 ms, of which 135 ms blocked the loop. Each request united 1,000 incidents'
+records and rendered them again. Rendered summaries are now cached until their records change, and closed incidents are iterated lazily, newest first. See
+[the figures](../docs/performance.md#incident-lists).
+
+`GET /v1/audit` with an old `until` still takes about 1.9 s, on a background thread. It scans from the newest event, because logical time can be ahead of the wall clock by an
+unknown amount, so no position in the log corresponds to a time.
