@@ -104,7 +104,8 @@ def test_timeline_and_volumes_outlast_the_driver_and_later_incidents(start_lab: 
     assert records == []
     ingress = lab.get_manager(VICTIM_ASN + 1)
     for destination, count in (VICTIM, 1), ("198.18.0.2", 0):
-        assert len(ingress.get(f"/v1/leases?state=ended&destination={destination}")["leases"]) == count
+        leases = ingress.get(f"/v1/leases?state=ended&destination={destination}")["leases"]
+        assert len(leases) == count
 
 
 def test_confirmed_note_outlasts_the_disks_of_both_managers(start_lab: Any) -> None:

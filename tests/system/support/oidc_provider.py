@@ -109,7 +109,8 @@ class OidcProvider:
         url = f"{authorization_url}&{urllib.parse.urlencode(query)}&g_continue"
         location = send_request("GET", url, headers=cookie).headers["Location"]
         (code,) = urllib.parse.parse_qs(urllib.parse.urlsplit(location).query)["code"]
-        return {"code": code, "code_verifier": verifier, "redirect_uri": redirect_uri, "nonce": nonce}
+        return {
+            "code": code, "code_verifier": verifier, "redirect_uri": redirect_uri, "nonce": nonce}
 
     def fetch_access_token(self, name: str) -> str:
         """Returns a JSON Web Token whose audience is "openid", the granted scope."""
