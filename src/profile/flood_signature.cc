@@ -205,6 +205,12 @@ enum class Conditions : uint8_t {
   kValueSets,
 };
 
+// The coverage of each candidate condition, for one step of a search.
+struct Measurements {
+  std::map<Field, ValueTable<Coverage>::Sums> values;
+  std::map<Field, std::map<FieldSet, Coverage>> sets;
+};
+
 class HeaderSearch {
  public:
   HeaderSearch(const PacketPointers& traffic, const PacketPointers& normal,
@@ -216,9 +222,13 @@ class HeaderSearch {
         normal_scale_(normal),
         max_normal_count_(max_normal_fraction * normal_count_) {}
 
-  std::optional<TrafficFilter> narrow_filter(TrafficFilter filter, Conditions conditions) {
+  // Searches of the same packets and `filter` share `first_measurements`.
+  std::optional<TrafficFilter> narrow_filter(TrafficFilter filter, Conditions conditions,
+                                             Measurements& first_measurements) {
     for (size_t count = 0; count < kMaxConditionCount && !normal_.empty(); ++count) {
-      const std::optional<Condition> condition = select_condition(filter, conditions);
+      Measurements later_measurements;
+      const std::optional<Condition> condition = select_condition(
+          filter, conditions, count == 0 ? first_measurements : later_measurements);
       if (!condition) break;
       filter = add_condition(std::move(filter), *condition);
       traffic_ = select_packets(traffic_, filter);
@@ -254,8 +264,8 @@ class HeaderSearch {
   }
 
   // Maximizes FOIL's gain: the traffic that is kept, times the rise in log precision.
-  std::optional<Condition> select_condition(const TrafficFilter& filter,
-                                            Conditions conditions) const {
+  std::optional<Condition> select_condition(const TrafficFilter& filter, Conditions conditions,
+                                            Measurements& measurements) const {
     const Coverage current{sum_weights(traffic_) / traffic_weight_,
                            normal_scale_.count_packets(normal_) / normal_count_};
     const double min_traffic = is_precise() ? kMinKeptFraction * current.traffic : 0;
@@ -279,7 +289,8 @@ class HeaderSearch {
       min_gain = best_gain * kMinGainRatio;
       const bool is_range = field == Field::kMaxLength ||
                             (field == Field::kMinLength && filter.pattern.upper_layer_lengths);
-      for (const auto& [value, coverage] : measure_values(field)) {
+      if (!measurements.values.contains(field)) measurements.values[field] = measure_values(field);
+      for (const auto& [value, coverage] : measurements.values.at(field)) {
         if (!is_range || excludes_more_than_chance(current, coverage))
           consider({field, value}, coverage);
       }
@@ -287,8 +298,9 @@ class HeaderSearch {
     for (const Field field : kSetFields) {
       if (!can_add_field(filter, field)) continue;
       min_gain = best_gain * kMinGainRatio;
-      for (const auto& [values, coverage] :
-           measure_sets(field, filter.destination.address.is_ipv6)) {
+      if (!measurements.sets.contains(field))
+        measurements.sets[field] = measure_sets(field, filter.destination.address.is_ipv6);
+      for (const auto& [values, coverage] : measurements.sets.at(field)) {
         if (excludes_more_than_chance(current, coverage)) consider({field, 0, values}, coverage);
       }
     }
@@ -420,13 +432,15 @@ std::optional<TrafficFilter> find_header_signature(const TrafficFilter& base,
                                                    const PacketPointers& traffic,
                                                    const PacketPointers& normal,
                                                    double max_normal_fraction) {
+  Measurements measurements;
   HeaderSearch search(traffic, normal, max_normal_fraction);
-  std::optional<TrafficFilter> signature = search.narrow_filter(base, Conditions::kAll);
+  std::optional<TrafficFilter> signature =
+      search.narrow_filter(base, Conditions::kAll, measurements);
   PacketPointers matched = signature ? search.get_matched_traffic() : PacketPointers();
   // The first condition may have selected a service that has risen, and excluded a smaller flood.
   if (matched.size() < kMinGroupSampleCount) {
     HeaderSearch retry(traffic, normal, max_normal_fraction);
-    if (auto other = retry.narrow_filter(base, Conditions::kNewValues);
+    if (auto other = retry.narrow_filter(base, Conditions::kNewValues, measurements);
         other && retry.get_matched_traffic().size() >= kMinGroupSampleCount) {
       signature = std::move(other);
       matched = retry.get_matched_traffic();
@@ -434,7 +448,7 @@ std::optional<TrafficFilter> find_header_signature(const TrafficFilter& base,
   }
   // A length may gain most at first, although the ports alone separate the whole flood.
   HeaderSearch set_search(traffic, normal, max_normal_fraction);
-  if (auto sets = set_search.narrow_filter(base, Conditions::kValueSets);
+  if (auto sets = set_search.narrow_filter(base, Conditions::kValueSets, measurements);
       sets &&
       sum_weights(set_search.get_matched_traffic()) > kMinGainRatio * sum_weights(matched)) {
     signature = std::move(sets);

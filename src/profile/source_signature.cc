@@ -1,6 +1,7 @@
 #include "profile/source_signature.h"
 
 #include <algorithm>
+#include <boost/endian/conversion.hpp>
 
 #include "packet/filter_algebra.h"
 #include "profile/labels.h"
@@ -32,9 +33,30 @@ std::vector<WeightedSource> sort_sources(const PacketPointers& packets,
   for (const ObservedPacket* packet : packets) {
     sources.push_back({packet->input.get_source(), packet->weight_pps});
   }
-  std::ranges::sort(sources, {}, &WeightedSource::address);
+  std::ranges::sort(sources, {}, [](const WeightedSource& source) {
+    const IpAddress& address = source.address;  // The same order as that of the addresses.
+    return std::tuple(address.is_ipv6, boost::endian::load_big_u64(address.bytes.data()),
+                      boost::endian::load_big_u64(address.bytes.data() + sizeof(uint64_t)));
+  });
   return sources;
 }
+
+// Most searches end without a candidate, so the normal sources are sorted on first use.
+class NormalSources {
+ public:
+  explicit NormalSources(const PacketPointers& packets, std::span<const Prefix> networks = {})
+      : packets_(packets), networks_(networks) {}
+
+  std::span<const WeightedSource> get_sorted() {
+    if (!sources_) sources_ = sort_sources(packets_, networks_);
+    return *sources_;
+  }
+
+ private:
+  const PacketPointers& packets_;
+  std::span<const Prefix> networks_;
+  std::optional<std::vector<WeightedSource>> sources_;
+};
 
 // `sources` is sorted.
 std::span<const WeightedSource> select_sources(std::span<const WeightedSource> sources,
@@ -53,9 +75,8 @@ double sum_source_weights(std::span<const WeightedSource> sources) {
 }
 
 // Descends the binary trie of `sources` to the prefixes that are long enough and have no `normal`.
-void find_dense_prefixes(std::span<const WeightedSource> sources,
-                         std::span<const WeightedSource> normal, double min_weight,
-                         std::vector<WeightedPrefix>& prefixes) {
+void find_dense_prefixes(std::span<const WeightedSource> sources, NormalSources normal,
+                         double min_weight, std::vector<WeightedPrefix>& prefixes) {
   for (std::vector stack{sources}; !stack.empty();) {
     const std::span<const WeightedSource> node = stack.back();
     stack.pop_back();
@@ -68,7 +89,8 @@ void find_dense_prefixes(std::span<const WeightedSource> sources,
     // A normal source anywhere in the /24 or /48 has neighbors that the profile has not seen.
     const Prefix network = get_source_network(prefix.address);
     if (prefix.length >= min_length &&
-        select_sources(normal, prefix.length > network.length ? network : prefix).empty()) {
+        select_sources(normal.get_sorted(), prefix.length > network.length ? network : prefix)
+            .empty()) {
       prefixes.push_back({prefix, weight});
     } else if (prefix.length < network.length) {
       const size_t lower_count = select_sources(node, {prefix.address, prefix.length + 1}).size();
@@ -98,7 +120,7 @@ std::optional<TrafficFilter> find_source_signature(const TrafficFilter& base,
                                                    const PacketPointers& normal,
                                                    std::span<const Prefix> verified_sources) {
   std::vector<WeightedPrefix> candidates;
-  find_dense_prefixes(sort_sources(traffic), sort_sources(normal, verified_sources),
+  find_dense_prefixes(sort_sources(traffic), NormalSources(normal, verified_sources),
                       kMinPrefixFraction * sum_weights(traffic), candidates);
   return build_source_signature(base, std::move(candidates));
 }
@@ -108,14 +130,15 @@ std::optional<TrafficFilter> find_internal_signature(const TrafficFilter& base,
                                                      const PacketPointers& normal,
                                                      std::span<const Prefix> prefixes) {
   const std::vector<WeightedSource> sources = sort_sources(traffic);
-  const std::vector<WeightedSource> normal_sources = sort_sources(normal);
+  NormalSources normal_sources(normal);
   const double min_weight = kMinPrefixFraction * sum_source_weights(sources);
   std::vector<WeightedPrefix> candidates;
   for (const Prefix& prefix : prefixes) {
     const auto internal = select_sources(sources, prefix);
     const double weight = sum_source_weights(internal);
     if (internal.size() >= kMinPrefixPacketCount && weight >= min_weight &&
-        weight > kMinInternalSurplus * sum_source_weights(select_sources(normal_sources, prefix))) {
+        weight > kMinInternalSurplus *
+                     sum_source_weights(select_sources(normal_sources.get_sorted(), prefix))) {
       candidates.push_back({prefix, weight});
     }
   }

@@ -129,9 +129,11 @@ VectorTraffic::VectorTraffic(const LabelInput& label_input, const TrafficFilter&
   plain.uses_handshakes = filter.vector == wire::VECTOR_TCP_SYN && known.are_answers_visible;
   PacketPointers vector_profile;  // Without the alert's ports.
   const TrafficFilter vector{filter.destination, filter.vector};
+  const bool is_whole_vector = filter == vector;
   for (const ObservedPacket& packet : known.packets) {
-    if (packet.fits(filter)) profile.push_back(&packet);
-    if (packet.fits(vector)) vector_profile.push_back(&packet);
+    if (!packet.fits(vector)) continue;
+    vector_profile.push_back(&packet);
+    if (is_whole_vector || packet.fits(filter)) profile.push_back(&packet);
   }
   normal = profile;
   for (const ObservedPacket* packet : rest) {
@@ -239,10 +241,14 @@ PacketPointers VectorTraffic::select_reference(const TrafficFilter& signature) c
 std::vector<VectorTraffic> split_by_vector(const LabelInput& input) {
   std::map<TrafficFilter, PacketPointers> samples;
   std::map<TrafficFilter, std::vector<const LimitedTraffic*>> limits;
+  // These three determine the plain filter, and are cheaper to compare.
+  std::map<std::tuple<uint16_t, uint8_t, std::optional<uint8_t>>, PacketPointers*> lists;
   for (const ObservedPacket& packet : input.samples) {
-    if (packet.fits(input.filter)) {
-      samples[get_plain_filter(input.filter, packet.input)].push_back(&packet);
-    }
+    if (!packet.fits(input.filter)) continue;
+    PacketPointers*& list = lists[{get_vector_mask(packet.input), packet.input.get_protocol(),
+                                   packet.input.get_tcp_flags()}];
+    if (list == nullptr) list = &samples[get_plain_filter(input.filter, packet.input)];
+    list->push_back(&packet);
   }
   merge_rare_protocols(input.filter, samples);
   for (const LimitedTraffic& limited : input.limited) {
