@@ -32,13 +32,20 @@ bool is_changing_signatures(const PlanInput& input, const DirectedLink& link,
       traffic.get_rate_pps() <= traffic.ceiling_pps.value_or(INFINITY)) {
     return false;
   }
-  const auto is_abandoned = [&](const TrafficGroup& other) {
+  std::vector<const TrackedLease*> leases;
+  for (const TrafficGroup& other : groups) {
     const TrackedLease* lease = input.leases.find_enforced_lease({link, other.filter});
-    return other.is_signature && other.plain_filter == group.plain_filter && lease != nullptr &&
-           lease->count && lease->count->offered_pps < lease->requested.rate_pps() &&
-           lease->state_time < input.now - kMinComparableDuration;
-  };
-  return std::ranges::count_if(groups, is_abandoned) >= kMaxAbandonedSignatureCount;
+    if (other.is_signature && other.plain_filter == group.plain_filter && lease != nullptr &&
+        lease->count && lease->state_time < input.now - kMinComparableDuration) {
+      leases.push_back(lease);
+    }
+  }
+  if (leases.empty()) return false;
+  // The count of the signature that the flood is leaving now may or may not have fallen yet.
+  leases.erase(std::ranges::max_element(leases, {}, &TrackedLease::flood_time));
+  return std::ranges::count_if(leases, [](const TrackedLease* lease) {
+           return lease->count->offered_pps < lease->requested.rate_pps();
+         }) >= kMaxAbandonedSignatureCount;
 }
 
 }  // namespace
