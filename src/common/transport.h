@@ -31,7 +31,7 @@ Duration compute_overload_allowance(Duration scheduling_delay);
 Duration discount_burst(Duration allowance);
 
 // Rises with each release whose nodes understand more of a message than earlier ones.
-inline constexpr uint32_t kProtocolRevision = 2;
+inline constexpr uint32_t kProtocolRevision = 3;
 // A peer with a lower revision is disconnected.
 inline constexpr uint32_t kMinProtocolRevision = 1;
 

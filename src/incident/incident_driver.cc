@@ -321,10 +321,14 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
     stream.adopt_rate_tests(streams_.own, victim_.is_complete);
   RoundRequest request = build_request(scheduler_.has_priority(stream));
   // A known reentry would pass for an ingress again until its upstream members have answered.
-  request.has_preliminary_outcome =
-      &stream == &streams_.own && scheduler_.has_priority(stream) &&
+  if (&stream == &streams_.own && scheduler_.has_priority(stream) &&
       std::ranges::none_of(stream.found.entries, &ConfirmedEntry::has_reentries) &&
-      scheduler_.get_hiding_links().empty();
+      scheduler_.get_hiding_links().empty()) {
+    request.preliminary_outcomes =
+        compares_links(samples, stream.groups, group_rates, settings_.verdict_policy)
+            ? PreliminaryOutcomes::kForCompletePaths
+            : PreliminaryOutcomes::kForEachEntry;
+  }
   if (&stream == &streams_.own && may_send_limit_request()) {
     request.limit_request = build_query_order(samples, stream.groups, group_rates, get_figures(),
                                               capacity_, settings_.verdict_policy);

@@ -57,6 +57,10 @@ class IncidentDriver {
   const AggregateScope& get_aggregate_scope() const { return aggregate_scope_; }
   wire::IncidentFindings get_findings() const;
   const std::vector<UnreachedMember>& get_unreached() const { return rounds_.get_uncovered(); }
+  // True while rules account for the flood and nothing changes. See FloodBalance.
+  bool is_steady() const { return scheduler_.is_steady(); }
+  bool is_flooded() const;
+  const Measurement& get_victim_measurement() const { return victim_; }
   // Absent until the first round. True if this replica reaches no probe or a minority of members.
   std::optional<bool> is_impaired() const { return is_impaired_; }
   // False if the member has probes, and neither they nor another member answered the last time.

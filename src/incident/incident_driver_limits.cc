@@ -53,7 +53,7 @@ wire::IncidentFindings IncidentDriver::get_findings() const {
     findings.set_usual_handshakes_per_s(*profile_.usual_completed_pps);
   }
   findings.set_is_pulsed(first_pause_time_ == TimePoint::min() || flood_time_ > first_pause_time_);
-  findings.set_is_flooded(std::max(flood_time_, verdict_time_) > now - kEvidenceWindow);
+  findings.set_is_flooded(is_flooded());
   reflections_.add_to_findings(findings);
   if (profile_.saturation_pps) findings.set_saturation_pps(*profile_.saturation_pps);
   for (const auto& [vector, service] : capacity_.services) {
@@ -68,6 +68,10 @@ wire::IncidentFindings IncidentDriver::get_findings() const {
   findings.set_used_sample_count(rounds_.get_sample_count());
   findings.set_unused_sample_count(offered_samples_.get_unused_count());
   return findings;
+}
+
+bool IncidentDriver::is_flooded() const {
+  return std::max(flood_time_, verdict_time_) > loop_.now() - kEvidenceWindow;
 }
 
 void IncidentDriver::schedule_plan() {
@@ -174,6 +178,8 @@ bool IncidentDriver::reconcile_limits(const SampleStream* logged_stream) {
       std::max(plan.unexplained_pps, victim_.offered_pps - 2 * sampled_pps) > get_sought_pps();
   for (const DesiredLimit& limit : plan.limits | std::views::values) {
     flood_time_ = std::max(flood_time_, limit.flood_time);
+    // A member pushes a count at once only if it changes.
+    if (limit.count && limit.flood_time >= limit.count->time) verdict_time_ = now;
   }
   const auto is_paused = [&](const DesiredLimit& limit) { return limit.pause.time > flood_time_; };
   if (!plan.limits.empty() && std::ranges::all_of(plan.limits | std::views::values, is_paused)) {

@@ -11,6 +11,9 @@ namespace bifrost {
 namespace {
 
 constexpr Duration kReportInterval = 1s;
+// Rate updates fill the seconds between the reports of a steady incident.
+constexpr Duration kSteadyReportInterval = 10s;
+constexpr Duration kSteadyProfileReportInterval = 60s;
 // A profile has up to 2,048 packets per probe.
 constexpr Duration kProfileReportInterval = 10s;
 constexpr Duration kChangeReportDelay = 25ms;
@@ -73,11 +76,13 @@ void IncidentReplica::change_incident(std::string id, DriverCallbacks callbacks)
   id_ = std::move(id);
   callbacks_ = std::move(callbacks);
   callbacks_.on_findings = [this, on_findings = std::move(callbacks_.on_findings)] {
+    has_new_findings_ = true;
     schedule_report(kChangeReportDelay);
     on_findings();
   };
   if (!driver_) return;
   driver_->set_callbacks(callbacks_);
+  has_new_findings_ = true;
   schedule_report(kChangeReportDelay);
 }
 
@@ -118,7 +123,13 @@ void IncidentReplica::ping_driver(IncidentSettings settings) {
 }
 
 bool IncidentReplica::has_recent_report() const {
-  return loop_.now() - report_time_ < kReportTimeout + replicas_.get_overload_allowance();
+  const Duration age = loop_.now() - std::max(report_time_, steady_time_);
+  return age < kReportTimeout || age < kReportTimeout + replicas_.get_overload_allowance();
+}
+
+bool IncidentReplica::is_steady() const {
+  return steady_time_ > loop_.now() - 5 * kReportInterval / 2 &&
+         (driver_ ? driver_->is_steady() : is_driver_responsive());
 }
 
 bool IncidentReplica::is_driven_remotely(const TrafficFilter& filter) const {
@@ -168,7 +179,7 @@ void IncidentReplica::discard_stale_driver() {
   static FaultCounter counter("incident_stale_drivers_total",
                               "Drivers that stepped down after their process was frozen.");
   counter.record(loop_, "incident {}: stepping down after {:.1f} s without a report", id_,
-                 to_seconds(loop_.now() - report_time_));
+                 to_seconds(loop_.now() - std::max(report_time_, steady_time_)));
   stop_driving();
   driver_name_.clear();
 }
@@ -232,7 +243,7 @@ void IncidentReplica::schedule_report(Duration max_delay) {
   next_report_time_ = time;
   report_timer_ = loop_.schedule(max_delay, [this] {
     discard_stale_driver();
-    if (driver_) send_report();
+    if (driver_ && !send_rate_update()) send_report();
   });
 }
 
@@ -254,14 +265,75 @@ void IncidentReplica::send_report() {
   if (normal.ceilings_pps && message.report().has_completed_round() &&
       replicas_.has_responsive_replica() &&
       (causes_takeover || loop_.now() >= next_profile_time_)) {
-    next_profile_time_ = loop_.now() + kProfileReportInterval;
+    next_profile_time_ = loop_.now() + (driver_->is_steady() ? kSteadyProfileReportInterval
+                                                             : kProfileReportInterval);
     *message.mutable_report()->mutable_profile() = encode_held_profile(normal);
   }
   for (const std::string& name : replicas_.get_other_names())
     replicas_.send_message(name, envelope);
   store_report(replicas_.get_local_name(), std::move(*message.mutable_report()));
+  has_new_findings_ = false;
+  schedule_next_point();
+}
+
+// Returns false if a whole report is due.
+bool IncidentReplica::send_rate_update() {
+  if (has_new_findings_ || !driver_->is_steady() ||
+      driver_->is_flooded() != report_.findings().is_flooded() || report_.is_impaired() ||
+      report_.findings().is_delivered_unknown() || callbacks_.is_suspended() ||
+      loop_.now() - report_time_ >= kSteadyReportInterval ||
+      std::max<Duration>(loop_.get_scheduling_delay(), 1ms * report_.scheduling_delay_ms()) >=
+          kMinSlowSchedulingDelay ||
+      !replicas_.accepts_rate_updates()) {
+    return false;
+  }
+  wire::Envelope envelope;
+  envelope.mutable_incident_sync()->set_incident_id(id_);
+  wire::RateUpdate& update = *envelope.mutable_incident_sync()->mutable_rate_update();
+  update.set_delivered_pps(driver_->get_victim_measurement().offered_pps);
+  update.set_delivered_bps(driver_->get_victim_measurement().offered_bps);
+  for (const std::string& name : replicas_.get_other_names())
+    replicas_.send_message(name, envelope);
+  active_time_ = loop_.now();
+  store_rate_update(update);
+  schedule_next_point();
+  return true;
+}
+
+void IncidentReplica::handle_rate_update(const std::string& sender,
+                                         const wire::RateUpdate& update) {
+  if (!driver_ && sender == driver_name_ && has_recent_report()) return store_rate_update(update);
+  wire::Envelope envelope;
+  envelope.mutable_incident_sync()->set_incident_id(id_);
+  replicas_.send_message(sender, envelope);
+}
+
+void IncidentReplica::handle_report_request() {
+  if (!driver_) return;
+  has_new_findings_ = true;
+  next_profile_time_ = TimePoint::min();
+  schedule_report(kChangeReportDelay);
+}
+
+void IncidentReplica::store_rate_update(const wire::RateUpdate& update) {
+  steady_time_ = loop_.now();
+  wire::IncidentFindings& findings = *report_.mutable_findings();
+  findings.set_offered_pps(
+      std::max(0.0, findings.offered_pps() + update.delivered_pps() - findings.delivered_pps()));
+  if (findings.offered_bps() > 0) {
+    findings.set_offered_bps(
+        std::max(0.0, findings.offered_bps() + update.delivered_bps() - findings.delivered_bps()));
+  }
+  findings.set_delivered_pps(update.delivered_pps());
+  findings.set_delivered_bps(update.delivered_bps());
+  record_activity();
+  timeline_.record_volumes(report_, loop_);
+  add_rate_point();
+}
+
+// A report without a point of the chart must not postpone the next point.
+void IncidentReplica::schedule_next_point() {
   next_report_time_.reset();
-  // A report without a point of the chart must not postpone the next point.
   const Duration point_delay = next_rate_point_time_ - loop_.now();
   schedule_report(point_delay > 0s ? point_delay + kReportInterval / 10 : kReportInterval);
 }
@@ -276,21 +348,29 @@ void IncidentReplica::store_report(std::string driver_name, wire::DriverReport r
   has_completed_round_ |= report_.has_completed_round();
   report_time_ = loop_.now();
   if (!report_.findings().vectors().empty()) vectors_ = report_.findings().vectors();
-  peak_pps_ = std::max(peak_pps_, report_.findings().offered_pps());
-  if (may_have_flood(report_.findings(), peak_pps_)) flood_time_ = report_time_;
-  activity_time_ = has_pending_or_held_limit(report_.findings())
-                       ? report_time_
-                       : std::max(activity_time_, flood_time_);
-  for (const wire::IncidentFindings::Lease& limit : report_.findings().limits()) {
-    if (limit.status().expires_in_ms() > 0) lease_time_ = report_time_;
-  }
+  record_activity();
   if (!report_.has_completed_round()) return;
   limit_history_.record_limits(report_.findings(), report_time_);
   timeline_.record_report(report_, loop_);
+  add_rate_point();
+}
+
+void IncidentReplica::record_activity() {
+  const TimePoint now = loop_.now();
+  peak_pps_ = std::max(peak_pps_, report_.findings().offered_pps());
+  if (may_have_flood(report_.findings(), peak_pps_)) flood_time_ = now;
+  activity_time_ =
+      has_pending_or_held_limit(report_.findings()) ? now : std::max(activity_time_, flood_time_);
+  for (const wire::IncidentFindings::Lease& limit : report_.findings().limits()) {
+    if (limit.status().expires_in_ms() > 0) lease_time_ = now;
+  }
+}
+
+void IncidentReplica::add_rate_point() {
   // An impaired driver that measures nothing does not know the rate.
   const bool is_rate_unknown = report_.is_impaired() && report_.findings().offered_pps() == 0;
-  if (report_time_ < next_rate_point_time_ || is_rate_unknown) return;
-  next_rate_point_time_ = report_time_ + kReportInterval * 9 / 10;
+  if (loop_.now() < next_rate_point_time_ || is_rate_unknown) return;
+  next_rate_point_time_ = loop_.now() + kReportInterval * 9 / 10;
   if (rate_history_.size() == kRecentRatePointCount + 2 * kThinnedRatePointCount) {
     const auto recent = rate_history_.end() - kRecentRatePointCount;
     std::vector<RatePoint> points = thin_rate_history({rate_history_.begin(), recent});

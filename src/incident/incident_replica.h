@@ -35,6 +35,9 @@ class IncidentReplica {
   void stop_driving();
 
   void handle_report(const std::string& sender, wire::DriverReport report);
+  // Asks `sender` for a report if the update does not apply to the latest one.
+  void handle_rate_update(const std::string& sender, const wire::RateUpdate& update);
+  void handle_report_request();
   // Queues `samples`, or forwards them to the driver.
   void offer_samples(const SampleSet& samples);
   void queue_samples(const SampleSet& samples, uint64_t omitted_count);
@@ -54,6 +57,8 @@ class IncidentReplica {
   bool has_healthy_driver() const {
     return has_recent_report() && report_.has_completed_round() && !report_.is_impaired();
   }
+  // True if the driver has just sent a rate update, so that its findings change only slowly.
+  bool is_steady() const;
   bool has_known_driver() const { return !driver_name_.empty(); }
   // True if a healthy replica reports that it drives this incident with `filter`.
   bool is_driven_remotely(const TrafficFilter& filter) const;
@@ -87,7 +92,12 @@ class IncidentReplica {
   void start_driving(IncidentSettings settings);
   void schedule_report(Duration max_delay);
   void send_report();
+  bool send_rate_update();
+  void schedule_next_point();
   void store_report(std::string driver_name, wire::DriverReport report);
+  void store_rate_update(const wire::RateUpdate& update);
+  void record_activity();
+  void add_rate_point();
 
   DriverEnvironment environment_;
   EventLoop& loop_;
@@ -105,6 +115,8 @@ class IncidentReplica {
   bool has_completed_round_ = false;
   bool has_unshared_opening_ = false;
   TimePoint report_time_;
+  TimePoint steady_time_ = TimePoint::min();  // Of the latest rate update.
+  bool has_new_findings_ = false;             // Since this replica's latest report.
   TimePoint active_time_ = report_time_;  // The latest report of a driver that was not suspended.
   std::optional<TimePoint> next_report_time_;
   Timer report_timer_;

@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kMaxLinkOverrideCount = 1024;
 constexpr Duration kUpdateInterval = 200ms;
+constexpr Duration kSteadyUpdateInterval = 1s;
 // An update visits each open record, so the changes of a burst share one.
 constexpr Duration kUpdateGapPerRecord = 200us;
 constexpr Duration kMaxRemoteAlertAge = 5s;
@@ -309,9 +310,11 @@ void IncidentService::update_incidents() {
   lifecycle_.update_aggregates();
   store_.delete_old_registers();
   open_gauge.Set(catalog_.get_open_primaries().size());
-  if (!catalog_.get_open_primaries().empty() || alerts_.has_pending_alerts() ||
-      lifecycle_.has_pending_work() || !detector_holds_.is_empty() || store_.is_catching_up()) {
+  if (alerts_.has_pending_alerts() || lifecycle_.has_pending_work() ||
+      !detector_holds_.is_empty() || store_.is_catching_up()) {
     schedule_update(kUpdateInterval);
+  } else if (!catalog_.get_open_primaries().empty()) {
+    schedule_update(supervisor_.is_steady() ? kSteadyUpdateInterval : kUpdateInterval);
   }
 }
 

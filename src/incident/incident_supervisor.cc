@@ -232,6 +232,14 @@ void IncidentSupervisor::withdraw_limits(const IncidentRecord& closed_record,
   }
 }
 
+bool IncidentSupervisor::is_steady() const {
+  return !has_final_counts() && retirement_times_.empty() && suspended_ids_.empty() &&
+         std::ranges::all_of(catalog_.get_targets(), [&](const IncidentRecord* target) {
+           const IncidentReplica* replica = find_replica(target->id);
+           return replica != nullptr && replica->is_steady();
+         });
+}
+
 bool IncidentSupervisor::is_isolated(const std::string& id) const {
   const IncidentRecord* target = catalog_.find_target(id);
   const IncidentReplica* replica = find_replica(target != nullptr ? target->id : id);
@@ -356,6 +364,10 @@ void IncidentSupervisor::handle_message(const NodeId& sender, wire::IncidentSync
   }
   if (message.has_report()) {
     get_replica(id).handle_report(sender.name, std::move(*message.mutable_report()));
+  } else if (message.has_rate_update()) {
+    get_replica(id).handle_rate_update(sender.name, message.rate_update());
+  } else if (message.body_case() == wire::IncidentSync::BODY_NOT_SET) {
+    get_replica(id).handle_report_request();
   } else if (const auto batch = SampleBatchView::create(message.samples().samples())) {
     const TimeEstimate reference = peer->to_local_time(message.samples().reference());
     const SampleSet samples{batch->get_samples(reference.time),

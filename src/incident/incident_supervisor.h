@@ -43,6 +43,8 @@ class IncidentSupervisor {
   void withdraw_limits(const IncidentRecord& closed_record,
                        std::optional<TimePoint> operator_close_time);
 
+  // True if every target is steady, so that update_replicas() is needed less often.
+  bool is_steady() const;
   // True if there are other replicas, but none responds and nor does any node to the driver of
   // `id`.
   bool is_isolated(const std::string& id) const;

@@ -42,6 +42,14 @@ bool ReplicaSet::has_responsive_replica() const {
                              [&](const std::string& name) { return is_responsive(name); });
 }
 
+bool ReplicaSet::accepts_rate_updates() const {
+  constexpr uint32_t kMinRevision = 3;
+  return std::ranges::all_of(get_other_names(), [&](const std::string& name) {
+    const auto status = transport_.get_peer_status(get_node(name));
+    return !status || status->protocol_revision >= kMinRevision;
+  });
+}
+
 bool ReplicaSet::has_missed_ping(const std::string& name, Duration margin) const {
   auto status = transport_.get_peer_status(get_node(name));
   if (!status) return true;

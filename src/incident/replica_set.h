@@ -18,6 +18,8 @@ class ReplicaSet {
   std::vector<std::string> get_other_names() const;
   bool is_responsive(const std::string& name) const;
   bool has_responsive_replica() const;
+  // True if every connected replica understands wire::RateUpdate.
+  bool accepts_rate_updates() const;
   void send_ping(const std::string& name) { transport_.send_ping(get_node(name)); }
   // True if `name` is disconnected, or has sent nothing for `margin` after a ping's reply was due.
   bool has_missed_ping(const std::string& name, Duration margin) const;

@@ -16,6 +16,8 @@ wire::DriverReport build_driver_report(const IncidentDriver& driver, bool was_im
 
 void age_findings(wire::IncidentFindings& findings, Duration elapsed) {
   const auto age_lease = [&](wire::IncidentFindings::Lease& lease) {
+    lease.set_flood_age_ms(
+        std::min<int64_t>(lease.flood_age_ms() + to_milliseconds(elapsed), UINT32_MAX));
     wire::LeaseStatus& status = *lease.mutable_status();
     if (status.expires_in_ms() == 0) return;
     status.set_expires_in_ms(

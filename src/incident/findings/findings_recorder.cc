@@ -107,6 +107,13 @@ bool FindingsRecorder::is_snapshot_due(const IncidentRecord& record, IncidentRep
                               !replica.get_reported_findings().ingress().empty();
   if (!is_last_check && !has_first_name && now - state.check_time < kSnapshotCheckInterval)
     return false;
+  // Only a report or another replica's snapshot can change the result.
+  if (!is_last_check && state.complete_time == state.check_time &&
+      state.check_time > state.creation_time && replica.get_report_time() < state.check_time &&
+      state.snapshot_version == record.snapshot_version) {
+    state.complete_time = state.check_time = now;
+    return false;
+  }
   state.check_time = now;
   if (std::exchange(state.snapshot_version, record.snapshot_version) != record.snapshot_version) {
     IncidentView stored;

@@ -154,6 +154,11 @@ void add_rates(const wire::IncidentFindings& findings, double seconds, TimelineV
   combine_volumes(interval, volumes, std::plus());
 }
 
+// An impaired driver that measures nothing does not know the rate.
+bool is_measured(const wire::DriverReport& report) {
+  return !report.is_impaired() || report.findings().offered_pps() > 0;
+}
+
 }  // namespace
 
 void merge_timelines(const TargetTimelines& other, TargetTimelines& timelines) {
@@ -168,6 +173,15 @@ wire::TargetTimeline::Volumes sum_volumes(const TargetTimelines& timelines) {
   return sum_nested_volumes(next, timelines.end(), nullptr);
 }
 
+void TimelineRecorder::record_volumes(const wire::DriverReport& report, const Clock& clock) {
+  const std::optional<TimePoint> previous_time = std::exchange(report_time_, clock.now());
+  if (is_measured(report) && previous_time &&
+      clock.now() - *previous_time <= kMaxIntegratedInterval) {
+    add_rates(report.findings(), to_seconds(clock.now() - *previous_time),
+              *timeline_.mutable_volumes());
+  }
+}
+
 void TimelineRecorder::record_report(const wire::DriverReport& report, const Clock& clock) {
   if (!destination_) {
     const Result<TrafficFilter> filter = from_wire(report.filter());
@@ -177,16 +191,12 @@ void TimelineRecorder::record_report(const wire::DriverReport& report, const Clo
   }
   const wire::IncidentFindings& findings = report.findings();
   const int64_t unix_ms = to_unix_ms(clock.wall_now());
-  // An impaired driver that measures nothing does not know the rate.
-  const bool is_measured = !report.is_impaired() || findings.offered_pps() > 0;
-  const std::optional<TimePoint> previous_time = std::exchange(report_time_, clock.now());
-  if (is_measured && previous_time && clock.now() - *previous_time <= kMaxIntegratedInterval)
-    add_rates(findings, to_seconds(clock.now() - *previous_time), *timeline_.mutable_volumes());
+  record_volumes(report, clock);
 
   TimelineTransition transition;
   if (findings.is_flooded()) {
     add_transition(transition, unix_ms);
-  } else if (is_measured && !findings.is_offered_unknown() &&
+  } else if (is_measured(report) && !findings.is_offered_unknown() &&
              latest_indexes_.contains(get_subject(transition))) {
     transition.set_state(TimelineTransition::STATE_FLOOD_ENDED);
     add_transition(transition, unix_ms);

@@ -28,6 +28,8 @@ wire::TargetTimeline::Volumes sum_volumes(const TargetTimelines& timelines);
 class TimelineRecorder {
  public:
   void record_report(const wire::DriverReport& report, const Clock& clock);
+  // For a report of which only the rates have changed.
+  void record_volumes(const wire::DriverReport& report, const Clock& clock);
   // Continues from the timeline of this target's destination in `stored`.
   void merge_stored_timelines(const TargetTimelines& stored);
   void write_timeline(TargetTimelines& timelines) const;

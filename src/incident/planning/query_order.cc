@@ -1,6 +1,7 @@
 #include "incident/planning/query_order.h"
 
 #include "incident/planning/capacity_shares.h"
+#include "incident/planning/unexplained_traffic.h"
 #include "lease/limit_request.h"
 
 namespace bifrost {
@@ -60,6 +61,16 @@ wire::LimitRequest build_query_order(const WeightedSamples& samples,
     }
   }
   return request;
+}
+
+bool compares_links(const WeightedSamples& samples, std::span<const TrafficGroup> groups,
+                    std::span<const TrafficRate> rates, wire::VerdictPolicy policy) {
+  const std::vector<double> suspect_pps = measure_suspect_rates(samples, groups);
+  for (size_t index = 0; index < groups.size(); ++index) {
+    if (suspect_pps[index] >= kMinFloodPps && needs_all_links(groups, rates, index, policy))
+      return true;
+  }
+  return false;
 }
 
 }  // namespace bifrost

@@ -14,4 +14,9 @@ wire::LimitRequest build_query_order(const WeightedSamples& samples,
                                      std::span<const TrafficRate> rates, FloodFigures figures,
                                      const VictimCapacity& capacity, wire::VerdictPolicy policy);
 
+// True if the verdict on some suspect traffic of `samples` compares its links with each other, so
+// that one link's answer does not suffice. `rates` has one element per group.
+bool compares_links(const WeightedSamples& samples, std::span<const TrafficGroup> groups,
+                    std::span<const TrafficRate> rates, wire::VerdictPolicy policy);
+
 }  // namespace bifrost

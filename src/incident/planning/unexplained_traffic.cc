@@ -18,8 +18,6 @@ bool has_limit(const DesiredLimits& limits, const DirectedLink& link) {
   return limit != limits.end() && limit->first.link == link;
 }
 
-}  // namespace
-
 double get_suspect_pps(const LinkTraffic& traffic, const TrafficGroup& group) {
   const uint32_t labelled_count = traffic.complete_count + traffic.incomplete_count;
   if (group.is_signature) return traffic.delivered_pps;
@@ -27,6 +25,22 @@ double get_suspect_pps(const LinkTraffic& traffic, const TrafficGroup& group) {
   return group.is_outside_flood && !group.uses_handshakes && group.surplus_pps <= kCeilingMarginPps
              ? 0
              : traffic.delivered_pps;
+}
+
+}  // namespace
+
+std::vector<double> measure_suspect_rates(const WeightedSamples& samples,
+                                          std::span<const TrafficGroup> groups) {
+  const double pps_per_packet = get_pps_per_packet(std::array{&samples});
+  std::vector<LinkTraffic> totals(groups.size());
+  for (size_t index = 0; index < samples.samples.size(); ++index) {
+    const ObservedPacket packet = samples.get_packet(index, pps_per_packet);
+    if (const auto group = find_group(groups, packet))
+      totals[*group].add_sample(packet.handshake, packet.weight_pps, 0);
+  }
+  std::vector<double> rates_pps(groups.size());
+  std::ranges::transform(totals, groups, rates_pps.begin(), get_suspect_pps);
+  return rates_pps;
 }
 
 double measure_unexplained_traffic(const PlanInput& input, const Verdicts& verdicts,

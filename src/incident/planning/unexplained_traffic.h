@@ -5,8 +5,9 @@
 
 namespace bifrost {
 
-// Returns the part of the rate of `traffic` that may be a flood.
-double get_suspect_pps(const LinkTraffic& traffic, const TrafficGroup& group);
+// Returns, for each group, the part of the rate of `samples` that may be a flood.
+std::vector<double> measure_suspect_rates(const WeightedSamples& samples,
+                                          std::span<const TrafficGroup> groups);
 
 // Returns the rate of the victim's suspect traffic that is from no limited or legitimate entry.
 double measure_unexplained_traffic(const PlanInput& input, const Verdicts& verdicts,

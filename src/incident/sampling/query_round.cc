@@ -1,6 +1,8 @@
 #include "incident/sampling/query_round.h"
 
 #include "common/fault_counter.h"
+#include "common/link_result.h"
+#include "evidence/false_match_bound.h"
 #include "trace/match_forwarder.h"
 #include "trace/surveying_requester.h"
 
@@ -16,8 +18,8 @@ constexpr Duration kMinOverdueDelay = 1s;
 constexpr Duration kMaxHopRoundTrip = 500ms;
 // Answers that arrive after an evaluation are collected for up to this long.
 constexpr Duration kMaxUpdateDelay = 500ms;
-// After this silence, the paths that are complete do not wait for the others.
-constexpr Duration kMinPathSilence = 300ms;
+// Entries that answer within this time share a preliminary outcome.
+constexpr Duration kMinEntryDelay = 200ms;
 
 // A status query has no samples, and asks for none.
 bool is_sampling_round(const RoundRequest& request) {
@@ -35,6 +37,20 @@ Duration get_min_lifetime(size_t member_count) {
   return std::min<Duration>(int64_t(member_count) * 10ms, kMaxRequestTimeout);
 }
 
+// True if `link` is an edge link that enough samples have entered to confirm it.
+bool may_be_entry(const wire::LinkResult& link, size_t sample_count) {
+  if (get_link_kind(link) == wire::LINK_KIND_MEMBER) return false;
+  size_t match_count = 0;
+  for (const wire::DirectionResult& result : link.results()) {
+    if (result.direction() != wire::DIRECTION_IN) continue;
+    for (const wire::BucketMatches& matches : result.matches()) {
+      if (const auto samples = decode_index_set(matches.samples(), sample_count))
+        match_count += samples->size();
+    }
+  }
+  return match_count >= EvidenceTest().min_match_count;
+}
+
 class QueryRound {
  public:
   QueryRound(EventLoop& loop, AnswerBudget& budget, RoundRequest request,
@@ -48,6 +64,7 @@ class QueryRound {
             from_seconds(to_seconds(kMinOverdueDelay + get_survey_allowance(request)) *
                          to_seconds(timeout_) / to_seconds(usual_timeout_))),
         member_count_(request.members.size()),
+        preliminary_outcomes_(request.preliminary_outcomes),
         pending_members_(std::move(request.members)),
         awaited_members_(pending_members_),
         start_wall_time_(loop.wall_now()),
@@ -60,7 +77,8 @@ class QueryRound {
     outcome_.start_time = outcome_.last_answer_time = outcome_.query_time;
     outcome_.has_headers = is_sampling_round(request);
     for (const Asn asn : request.silent_members) awaited_members_.erase(asn);
-    if (request.has_preliminary_outcome) path_members_ = {outcome_.result->get_origin()};
+    if (preliminary_outcomes_ != PreliminaryOutcomes::kNone)
+      path_members_ = {outcome_.result->get_origin()};
     if (request.resumed_round) resume_round(*request.resumed_round);
     if (!request.is_alliance_wide && !awaited_members_.empty()) schedule_first_outcome();
   }
@@ -82,7 +100,7 @@ class QueryRound {
 
   void handle_missing_route(Asn asn) {
     unroutable_members_.insert(asn);
-    if (path_members_ && path_members_->erase(asn) > 0) schedule_preliminary_outcome();
+    if (path_members_ && path_members_->erase(asn) > 0) check_paths();
     stop_awaiting(asn);
   }
 
@@ -133,33 +151,34 @@ class QueryRound {
     const auto await_member = [&](Asn asn) {
       if (awaited_members_.contains(asn)) path_members_->insert(asn);
     };
-    bool has_matches = false;
+    const size_t sample_count = outcome_.result->get_sample_count();
+    bool has_entry = false;
     for (const wire::LinkResult& link : answer.links()) {
-      if (leads_to_source(link, outcome_.result->get_sample_count()))
-        await_member(Asn{link.peer_asn()});
-      has_matches |= std::ranges::any_of(
-          link.results(), [](const auto& result) { return !result.matches().empty(); });
+      if (leads_to_source(link, sample_count)) await_member(Asn{link.peer_asn()});
+      has_entry = has_entry || may_be_entry(link, sample_count);
     }
-    has_new_matches_ |= has_matches;
-    if (!was_awaited && !has_matches) return;
+    if (!was_awaited && !has_entry) return;
     for (const uint32_t asn : answer.unprobed_peer_asns()) await_member(Asn{asn});
-    schedule_preliminary_outcome();
+    // The delay grows with the round's age, so a slow round has few more outcomes than a fast one.
+    if (has_entry && !std::exchange(has_new_entry_, true) &&
+        preliminary_outcomes_ == PreliminaryOutcomes::kForEachEntry) {
+      entry_timer_ = schedule_preliminary_outcome(std::max(kMinEntryDelay, get_elapsed_time() / 4));
+    }
+    check_paths();
   }
 
-  // There are at most two: one when the paths stall, and one when they are complete.
-  void schedule_preliminary_outcome() {
-    preliminary_timer_.cancel();
-    if (!has_new_matches_ || (outcome_.is_preliminary && !path_members_->empty())) return;
+  void check_paths() {
+    path_timer_.cancel();
+    if (!path_members_->empty()) return;
     // Without a survey, the other answers follow shortly, and one evaluation serves all.
-    const Duration elapsed = get_elapsed_time();
-    const Duration delay = !path_members_->empty() ? std::max(kMinPathSilence, elapsed)
-                           : member_count_ < kMinSurveyMemberCount ? elapsed / 2
-                                                                   : 0s;
-    preliminary_timer_ = loop_.schedule(delay, [this] {
-      if (awaited_members_.empty()) return;
-      if (path_members_->empty()) path_members_.reset();
-      has_new_matches_ = false;
-      deliver_outcome(true);
+    path_timer_ = schedule_preliminary_outcome(
+        member_count_ < kMinSurveyMemberCount ? get_elapsed_time() / 2 : 0s);
+  }
+
+  Timer schedule_preliminary_outcome(Duration delay) {
+    return loop_.schedule(delay, [this] {
+      if (path_members_ && !awaited_members_.empty() && std::exchange(has_new_entry_, false))
+        deliver_outcome(true);
     });
   }
 
@@ -203,10 +222,7 @@ class QueryRound {
   void deliver_outcome(bool is_preliminary = false) {
     outcome_.is_preliminary = is_preliminary;
     outcome_.result->set_preliminary(is_preliminary);
-    if (!is_preliminary) {
-      path_members_.reset();
-      preliminary_timer_.cancel();
-    }
+    if (!is_preliminary) path_members_.reset();
     outcome_.end_time = loop_.now();
     // In a burst, the members on the flood's paths answer long before the survey reaches the rest.
     outcome_.is_slow |= !outcome_.is_final && !is_preliminary && has_remote_answer_ &&
@@ -243,12 +259,13 @@ class QueryRound {
   const Duration timeout_;
   const Duration min_overdue_delay_;
   const size_t member_count_;
+  const PreliminaryOutcomes preliminary_outcomes_;
   std::set<Asn> pending_members_;
   std::set<Asn> awaited_members_;
   std::set<Asn> unroutable_members_;
   // The awaited members from which samples came. Absent if no preliminary outcome can follow.
   std::optional<std::set<Asn>> path_members_;
-  bool has_new_matches_ = false;  // Since the latest outcome.
+  bool has_new_entry_ = false;  // Since the latest outcome.
   bool has_remote_answer_ = false;
   size_t response_count_ = 0;
   size_t late_response_count_ = 0;
@@ -258,7 +275,8 @@ class QueryRound {
   std::vector<std::pair<Asn, wire::QueryAnswer>> answers_;  // Not yet part of an outcome.
   UnreachedTracker tracker_;
   Timer timer_;
-  Timer preliminary_timer_;
+  Timer entry_timer_;
+  Timer path_timer_;
 };
 
 }  // namespace

@@ -1,9 +1,9 @@
 // Sends one query of an incident and decides when its answers may be evaluated.
 //
 // A round is evaluated when it is complete or its answers have stopped arriving, and again after
-// each later answer. A round may also have a preliminary outcome once the members on its samples'
-// paths have answered: a match on an edge link is evidence that no other answer can refute. A later
-// answer can only show that the entry is a reentry. See journal/early-naming.md.
+// each later answer. Before that, it may have preliminary outcomes: matches on an edge link are
+// evidence that no other answer can refute. A later answer can only show that the entry is a
+// reentry. See journal/early-naming.md.
 #pragma once
 
 #include <functional>
@@ -40,6 +40,12 @@ struct RoundOutcome {
   bool is_final = false;   // The query has no further outcome.
 };
 
+enum class PreliminaryOutcomes {
+  kNone,
+  kForCompletePaths,  // Once every member from which samples came has answered or has no route.
+  kForEachEntry,      // Also soon after each answer with an entry.
+};
+
 struct RoundRequest {
   std::string incident_id;
   wire::Priority priority = wire::PRIORITY_LATER_ROUND;
@@ -48,7 +54,7 @@ struct RoundRequest {
   std::optional<wire::Subscription> subscription;
   std::set<Asn> members;
   bool is_alliance_wide = false;  // `members` is the whole roster.
-  bool has_preliminary_outcome = false;
+  PreliminaryOutcomes preliminary_outcomes = PreliminaryOutcomes::kNone;
   std::set<Asn> silent_members;  // Not waited for.
   Duration min_timeout{};        // Extends the usual timeout, and the waits in proportion.
   // The final outcome of the round that this query resumes; `members` are its late members.

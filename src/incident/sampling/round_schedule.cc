@@ -75,7 +75,7 @@ Duration get_sampling_timeout(size_t member_count) {
 }
 
 Duration get_status_interval(size_t member_count) {
-  return std::clamp<Duration>(member_count * 50ms, 2s, 5s);
+  return std::clamp<Duration>(member_count * 50ms, 2s, kMaxStatusInterval);
 }
 
 }  // namespace bifrost

@@ -13,6 +13,7 @@ namespace bifrost {
 // The longest time between two rounds of the victim's samples. Their watches keep the ceilings of
 // all members' links from learning the flood.
 inline constexpr Duration kAuditInterval = 30s;
+inline constexpr Duration kMaxStatusInterval = 5s;
 inline constexpr double kRoundBackoffFactor = 1.5;
 // A probe collects link samples only from the first request on, so their evidence grows with time.
 inline constexpr double kLinkRoundBackoffFactor = 1.25;

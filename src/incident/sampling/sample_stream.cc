@@ -124,6 +124,10 @@ bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFi
   const double pps_per_packet = get_pps_per_packet(batches);
   std::vector<ObservedPacket> packets;
   std::vector<TimePoint> times;
+  size_t sample_count = 0;
+  for (const WeightedSamples* batch : batches) sample_count += batch->samples.size();
+  packets.reserve(sample_count);
+  times.reserve(sample_count);
   for (const WeightedSamples* batch : batches) {
     for (size_t index = 0; index < batch->samples.size(); ++index) {
       packets.push_back(batch->get_packet(index, pps_per_packet > 0 ? pps_per_packet : 1));
@@ -264,12 +268,39 @@ void SampleStream::update_entries() {
   found_groups = groups;
   detour_exits = find_detour_exits(window);
   found = find_entries(window, found_groups);
-  for (const auto& [link, time] : found.completion_times) completion_times[link] = time;
+  for (const auto& [link, time] : found.completion_times)
+    completion_times[link] = std::max(completion_times[link], time);
   label_weights = measure_label_weights(window, found_groups);
   for (ConfirmedEntry& entry : found.entries) add_label_rates(label_weights, found_groups, entry);
   check_missing_outcomes();
   record_handshake_times();
   add_flow_entries(flow_links, found_groups, found, label_weights);
+}
+
+void SampleStream::record_explained_samples(const WeightedSamples& samples) {
+  if (samples.samples.empty() || window.get_rounds().empty()) return;
+  const TimePoint round_time = window.get_rounds().back().newest_time;
+  const TimePoint start_time = samples.get_newest_time() - kEvidenceWindow;
+  TimePoint min_newest_time = TimePoint::min();
+  for (const EvidenceWindow::Round& round : window.get_rounds()) {
+    if (round.oldest_time < start_time)
+      min_newest_time = std::min(round.newest_time + 1ns, round_time);
+  }
+  if (window.remove_rounds_before(min_newest_time)) {
+    std::vector<TrafficGroup> newer_groups = std::exchange(groups, found_groups);
+    update_entries();
+    groups = std::move(newer_groups);
+  }
+  // No link's handshakes have begun to fail, so the links with clients still have them.
+  if (std::ranges::count(samples.details, Handshake::kComplete, &SampleDetail::handshake) <
+      kMinVisibleHandshakeCount) {
+    return;
+  }
+  const TimePoint time = samples.get_oldest_time();
+  for (TimePoint& completion_time : completion_times | std::views::values) {
+    if (completion_time > round_time - kEvidenceWindow)
+      completion_time = std::max(completion_time, time);
+  }
 }
 
 void SampleStream::record_handshake_times() {

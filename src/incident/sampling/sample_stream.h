@@ -59,6 +59,9 @@ struct SampleStream {
   // handshakes of `victim` on the same link, if those show that its packets may be clients'.
   void adopt_handshakes(const SampleStream& victim);
   void update_entries();
+  // For samples that are not sent, because they show nothing that the latest round has not. That
+  // round then stands for them, and the earlier ones leave the window as they would have.
+  void record_explained_samples(const WeightedSamples& samples);
   // Returns the part of the count of a group's `filter` on `link` that is not proven.
   double get_unproven_fraction(const DirectedLink& link, const TrafficFilter& filter) const;
   // True if the clients of `link` connected until shortly before the failures of `evidence`, and

@@ -29,17 +29,10 @@ struct VectorBalance {
 std::map<Vector, VectorBalance> balance_vectors(const WeightedSamples& samples,
                                                 std::span<const TrafficGroup> groups,
                                                 const LeaseSet& leases) {
-  const double pps_per_packet = get_pps_per_packet(std::array{&samples});
-  std::vector<LinkTraffic> totals(groups.size());
-  for (size_t index = 0; index < samples.samples.size(); ++index) {
-    const ObservedPacket packet = samples.get_packet(index, pps_per_packet);
-    if (const auto group = find_group(groups, packet))
-      totals[*group].add_sample(packet.handshake, packet.weight_pps, 0);
-  }
+  const std::vector<double> suspect_pps = measure_suspect_rates(samples, groups);
   std::map<Vector, VectorBalance> balances;
   for (size_t index = 0; index < groups.size(); ++index) {
-    balances[groups[index].plain_filter.vector].suspect_pps +=
-        get_suspect_pps(totals[index], groups[index]);
+    balances[groups[index].plain_filter.vector].suspect_pps += suspect_pps[index];
   }
   for (const auto& [key, lease] : leases.get_leases()) {
     if (!lease.is_in_force() || !lease.count) continue;
@@ -54,6 +47,7 @@ std::map<Vector, VectorBalance> balance_vectors(const WeightedSamples& samples,
 
 void FloodBalance::record_round(TimePoint start_time) {
   round_time_ = start_time;
+  is_round_explained_ = are_samples_explained_;
   round_counts_pps_.clear();
   for (const auto& [key, lease] : observations_.leases.get_leases()) {
     if (lease.count) round_counts_pps_[key] = lease.count->offered_pps;
@@ -86,19 +80,18 @@ void FloodBalance::record_samples(const WeightedSamples& samples) {
 }
 
 // The count of any other rule may be its clients', which only traced handshakes can show.
-bool FloodBalance::is_kept_by_counts(const LeaseKey& key, const TrackedLease& lease,
-                                     TimePoint now) const {
+bool FloodBalance::is_kept_by_counts(const LeaseKey& key, const TrackedLease& lease) const {
   const std::vector<TrafficGroup>& groups = observations_.streams.own.found_groups;
   const auto group = std::ranges::find(groups, key.rule, &TrafficGroup::filter);
   return (group != groups.end() && is_separable(*group)) ||
          (lease.count->offered_pps > kMinFloodFactor * lease.get_total_pps() &&
-          lease.flood_time > now - kEvidenceWindow);
+          lease.flood_time > lease.count->time - kEvidenceWindow);
 }
 
-bool FloodBalance::are_limits_steady(TimePoint now) const {
+bool FloodBalance::are_limits_steady() const {
   // An aggregate and its hosts exchange their rules by what the samples show of each host.
   const IncidentSettings& settings = observations_.settings;
-  if (!settings.hosts.empty() || !settings.members.is_whole_alliance() ||
+  if (!is_round_explained_ || !settings.hosts.empty() || !settings.members.is_whole_alliance() ||
       !settings.aggregate_leases.empty()) {
     return false;
   }
@@ -116,7 +109,7 @@ bool FloodBalance::are_limits_steady(TimePoint now) const {
            const auto [min_pps, max_pps] = std::minmax(earlier->second, lease.count->offered_pps);
            return max_pps - min_pps <=
                       kMaxCountChange * max_pps + kCountDeviations * std::sqrt(max_pps) &&
-                  is_kept_by_counts(key, lease, now);
+                  is_kept_by_counts(key, lease);
          });
 }
 

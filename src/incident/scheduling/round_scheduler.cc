@@ -5,7 +5,6 @@
 #include "common/metrics.h"
 #include "common/protocol_limits.h"
 #include "incident/scheduling/hiding_links.h"
-#include "trace/surveying_requester.h"
 
 namespace bifrost {
 namespace {
@@ -40,8 +39,8 @@ void RoundScheduler::advance_time() {
   // Without a name, the first rounds cover a flood that has only just begun.
   is_steady_ = balance_.are_samples_explained() && !needs_samples() && !has_recent_recovery() &&
                (has_named_entry_ || loop_.now() > start_time_ + kEvidenceWindow) &&
-               victim_.is_complete && rounds_.has_only_outages() &&
-               balance_.are_limits_steady(loop_.now());
+               victim_.is_complete && rounds_.has_only_outages() && balance_.are_limits_steady() &&
+               get_hiding_links().empty();
 }
 
 bool RoundScheduler::has_recent_recovery() const {
@@ -108,10 +107,9 @@ TimePoint RoundScheduler::get_due_time(const SampleStream& stream) const {
         return *time;
       break;
     case SampleSource::kOffered:
-      // In a large alliance, a round right after the first would cost much and find the same.
+      // A round right after the first would find the same, and delay other incidents' first rounds.
       has_samples = has_samples && offered_samples_.get_size() > 0 &&
-                    (get_member_count() < kMinSurveyMemberCount || is_urgent(stream) ||
-                     loop_.now() >= start_time_ + kEvidenceWindow);
+                    (is_urgent(stream) || loop_.now() >= start_time_ + kEvidenceWindow);
       // They are from the same packets as the victim's own.
       if (has_samples && is_steady_ && has_named_entry_ && !is_urgent(stream))
         return stream.schedule.get_last_round_time() + kAuditInterval;
@@ -133,8 +131,8 @@ TimePoint RoundScheduler::get_earliest_round_time() const {
 
 TimePoint RoundScheduler::get_status_round_time() const {
   const size_t member_count = get_status_members().size();
-  return member_count == 0 ? TimePoint::max()
-                           : last_round_time_ + get_status_interval(member_count);
+  if (member_count == 0) return TimePoint::max();
+  return last_round_time_ + (is_steady_ ? kMaxStatusInterval : get_status_interval(member_count));
 }
 
 std::set<Asn> RoundScheduler::get_status_members() const {
@@ -199,14 +197,13 @@ void RoundScheduler::record_measurement(const SampleStream* stream, const Measur
 bool RoundScheduler::skip_round(SampleStream& stream, const WeightedSamples& samples) {
   if (&stream != &streams_.own) return false;
   balance_.record_samples(samples);
-  if (!is_steady_ || !balance_.are_samples_explained() ||
-      !stream.schedule.may_skip_round(loop_.now())) {
-    return false;
-  }
+  advance_time();
+  if (!is_steady_ || !stream.schedule.may_skip_round(loop_.now())) return false;
   static auto& counter = get_counter("incident_skipped_rounds_total",
                                      "Rounds that the victim's own check of its samples replaced.");
   counter.Increment();
   stream.schedule.record_skipped_round(loop_.now());
+  stream.record_explained_samples(samples);
   return true;
 }
 

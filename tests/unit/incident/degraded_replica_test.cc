@@ -89,6 +89,8 @@ TEST_F(DegradedReplicaTest, FailedTakeoverFromSlowDriverIsNotRepeatedForAMinute)
   }
   id_ = submit_alert(alert).value().incident.id;
   run_for(3s);
+  // A replica that is really slow sends a whole report every second, as all do to this revision.
+  network_.set_protocol_revision({get_asn('a'), Role::kManager, "0"}, standby, 2);
   int report_count = 0;
   network_.set_interceptor([&](const NodeId& sender, const NodeId&, wire::Envelope& message) {
     if (sender.name == "0" && message.incident_sync().has_report() && ++report_count % 5 == 0) {

@@ -14,8 +14,9 @@ namespace {
 class PreliminaryOutcomeTest : public testing::Test, private Requester {
  protected:
   PreliminaryOutcomeTest() {
-    RoundRequest request{
-        .filters = {{}}, .is_alliance_wide = true, .has_preliminary_outcome = true};
+    RoundRequest request{.filters = {{}},
+                         .is_alliance_wide = true,
+                         .preliminary_outcomes = PreliminaryOutcomes::kForEachEntry};
     for (uint32_t asn = 1; asn <= 1000; ++asn) request.members.insert({asn});
     run_query_round(
         loop_, *this, request,
@@ -87,11 +88,15 @@ TEST_F(PreliminaryOutcomeTest, FollowsTheLastAnswerOnThePath) {
   EXPECT_EQ(outcomes_[1].unreached[0].get_reason(), "timeout");
 }
 
-TEST_F(PreliminaryOutcomeTest, StalledPathDelaysAnotherEntryOnlyBriefly) {
-  add_link("from-2", make_member_link(2), wire::DIRECTION_IN, 0, 10);
-  add_link("edge", {.kind = wire::LINK_KIND_EXTERNAL}, wire::DIRECTION_IN, 10, 10);
+TEST_F(PreliminaryOutcomeTest, LongPathDelaysAnotherEntryOnlyBriefly) {
+  add_link("from-2", make_member_link(2), wire::DIRECTION_IN, 0, 4);
+  add_link("edge", {.kind = wire::LINK_KIND_EXTERNAL}, wire::DIRECTION_IN, 4, 16);
   deliver_answer(1);
-  loop_.run_for(300ms);
+  for (uint32_t asn = 2; asn < 22; ++asn) {
+    add_link("to-previous", make_member_link(asn - 1), wire::DIRECTION_OUT, 0, 4);
+    add_link("from-next", make_member_link(asn + 1), wire::DIRECTION_IN, 0, 4);
+    deliver_answer(asn);
+  }
   ASSERT_EQ(outcomes_.size(), 1);
   EXPECT_EQ(entries_, std::set<std::string>{"edge"});
 }

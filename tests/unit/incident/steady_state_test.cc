@@ -35,6 +35,25 @@ TEST_F(SteadyStateTest, LimitedFloodCausesOnlyAudits) {
   EXPECT_EQ(rounds.get_increase(), 4);
 }
 
+TEST_F(SteadyStateTest, IncidentStaysFloodedBetweenPushedCounts) {
+  start_steady_flood();
+  for (int step = 0; step < 140; ++step) {
+    run_for(500ms);
+    ASSERT_TRUE(get_view(0).findings.is_flooded() && get_view(1).findings.is_flooded()) << step;
+  }
+}
+
+// A limit on a reentry hides the entries behind it, which the victim's own samples cannot show.
+TEST_F(SteadyStateTest, RoundsGoOnForALimitThatMayHideAnEntry) {
+  add_flow(kFromB, 200).spec.headers.ttl = 255;
+  start_alliance();
+  add_flow({"b-edge2", "b-c", "c-edge", "b-edge", "a-b", "a-victim"}, 3000);
+  open_incident();
+  const CounterWatcher skipped_rounds("incident_skipped_rounds_total");
+  run_for(25s);
+  EXPECT_EQ(skipped_rounds.get_increase(), 0);
+}
+
 TEST_F(SteadyStateTest, FalseAlertCausesOnlyAudits) {
   traffic_.are_answers_visible = true;
   add_clients(kFromB, 200);
@@ -75,6 +94,44 @@ TEST_F(SteadyStateTest, OperatorsChangeDoesNotWaitForTheNextPlan) {
   override_link("c-edge", LinkOverride::MODE_LIFTED);
   run_for(300ms);
   EXPECT_EQ(get_limited_links(), Names{});
+}
+
+TEST_F(SteadyStateTest, StandbyGetsEverySecondOfTheChartFromFewReports) {
+  start_steady_flood();
+  size_t report_count = 0;
+  network_.set_interceptor([&](const NodeId&, const NodeId&, wire::Envelope& envelope) {
+    report_count += envelope.incident_sync().has_report();
+    return true;
+  });
+  const size_t point_count = get_view(1).rate_history.size();
+  run_for(20s);
+  const IncidentView view = get_view(1);
+  EXPECT_LE(report_count, 6);
+  EXPECT_NEAR(view.rate_history.size() - point_count, 20, 1);
+  EXPECT_NEAR(view.findings.offered_pps(), 3200, 300);
+  EXPECT_EQ(view.driver_name, get_view(0).driver_name);
+  network_.set_interceptor({});
+}
+
+TEST_F(SteadyStateTest, StandbyOfAnEarlierReleaseGetsWholeReports) {
+  start_steady_flood();
+  network_.set_protocol_revision(get_manager('a', 0).get_transport().get_local_node(),
+                                 get_manager('a', 1).get_transport().get_local_node(), 2);
+  size_t update_count = 0;
+  network_.set_interceptor([&](const NodeId&, const NodeId&, wire::Envelope& envelope) {
+    update_count += envelope.incident_sync().has_rate_update();
+    return true;
+  });
+  run_for(10s);
+  EXPECT_EQ(update_count, 0);
+  network_.set_interceptor({});
+}
+
+TEST_F(SteadyStateTest, StandbyTakesOverWithoutAGap) {
+  start_steady_flood();
+  run_for(8s);
+  kill_manager('a', 0);
+  expect_limits_throughout({"c-edge"}, 130s);
 }
 
 TEST(RoundScheduleTest, LaterRoundIsOnlyAsLargeAsTheSmallestEntryNeeds) {
