@@ -9,6 +9,9 @@ namespace {
 
 // An update reads every buffered ACK.
 constexpr Duration kMinTrackerInterval = 20ms;
+// It also looks up every recent handshake, which must leave time for many incidents' requests.
+constexpr Duration kTrackerIntervalPerHandshake = 1us;
+constexpr Duration kMaxTrackerInterval = 150ms;
 // The highest of 60 estimates exceeds their mean by about this many standard errors.
 constexpr double kPeakErrorCount = 2;
 
@@ -40,7 +43,11 @@ void HandshakeMonitor::set_servers(const std::shared_ptr<const PrefixIndex>& ser
 void HandshakeMonitor::update_trackers() {
   const TimePoint now = loop_.now();
   const Duration duration = now - update_time_;
-  if (duration < kMinTrackerInterval) return;
+  const auto handshake_count = static_cast<int64_t>(trackers_[0].count_recent_handshakes() +
+                                                    trackers_[1].count_recent_handshakes());
+  if (duration < std::clamp(kTrackerIntervalPerHandshake * handshake_count, kMinTrackerInterval,
+                            kMaxTrackerInterval))
+    return;
   update_time_ = now;
   const TimePoint drained_through = std::min(recorders_.get_drained_through(wire::DIRECTION_IN),
                                              recorders_.get_drained_through(wire::DIRECTION_OUT));

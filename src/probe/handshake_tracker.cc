@@ -326,6 +326,7 @@ void HandshakeTracker::archive_handshakes() {
     if (is_known(handshake)) samples.push_back(handshake.syn);
     return true;
   });
+  recent_partitions_.clear();
   history_.add_slice(std::move(samples), end - std::exchange(archived_through_, end));
 
   const TimePoint answer_end = std::min(end, settled_through_ - kMaxAckDelay);
@@ -343,6 +344,7 @@ void HandshakeTracker::archive_handshakes() {
   awaited_acks_.rehash(0);
   expiries_.shrink_to_fit();
   recent_.shrink_to_fit();
+  recent_partitions_.shrink_to_fit();
   unanswered_.shrink_to_fit();
 }
 
@@ -374,6 +376,12 @@ double HandshakeTracker::get_expected_ack_fraction() const {
 double HandshakeTracker::get_completion_factor() const {
   if (split_completion_count_ < kMinSplitCompletionCount) return 1;
   return completion_count_ / std::max<double>(1, completion_count_ - split_completion_count_);
+}
+
+std::string_view HandshakeTracker::get_recent_partitions() const {
+  for (size_t index = recent_partitions_.size(); index < recent_.size(); ++index)
+    recent_partitions_.push_back(char(get_sample_partition(recent_[index].syn.sample.input)));
+  return recent_partitions_;
 }
 
 bool HandshakeTracker::is_known(const JoinedSyn& handshake) const {

@@ -58,12 +58,18 @@ class HandshakeTracker {
   void visit_handshakes(TimePoint start, TimePoint end, const auto& visit,
                         std::optional<uint8_t> partition = std::nullopt) const {
     history_.visit_samples(start, end, visit, partition);
-    for (const JoinedSyn& handshake : recent_) {
-      if (partition && get_sample_partition(handshake.syn.sample.input) != *partition) continue;
+    const auto visit_if_known = [&](const JoinedSyn& handshake) {
       const TimePoint time = handshake.syn.sample.time;
       if (start < time && time <= end && is_known(handshake)) visit(handshake.syn);
+    };
+    if (!partition) return void(std::ranges::for_each(recent_, visit_if_known));
+    const std::string_view partitions = get_recent_partitions();
+    for (size_t index = partitions.find(char(*partition)); index != std::string_view::npos;
+         index = partitions.find(char(*partition), index + 1)) {
+      visit_if_known(recent_[index]);
     }
   }
+  size_t count_recent_handshakes() const { return recent_.size(); }
   // The same for those of the last kLifetime, whether or not their outcome is known.
   void visit_joined_syns(const auto& visit) const {
     for (const JoinedSyn& handshake : recent_) visit(handshake.syn);
@@ -136,6 +142,7 @@ class HandshakeTracker {
   void archive_handshakes();
   void count_completion_paths(TimePoint end);
   double get_expected_ack_fraction() const;
+  std::string_view get_recent_partitions() const;
   bool is_known(const JoinedSyn& handshake) const;
   Duration subtract_gaps(TimePoint start, TimePoint end, const Coverage& gaps) const;
 
@@ -167,6 +174,7 @@ class HandshakeTracker {
   std::vector<Expiry> expiries_;
   std::vector<RetainedSample> unanswered_;  // A slow server may still answer these.
   std::vector<JoinedSyn> recent_;           // An ACK may still complete these.
+  mutable std::string recent_partitions_;   // One byte for each of the first of `recent_`.
   SampleHistory history_;
   AckHistory ack_history_;
   StallDetector stall_detector_;
