@@ -27,7 +27,7 @@ struct OverloadOptions {
                                   .min_flood_pps = 600,
                                   .samples_per_s = 0,
                                   .trace_count = 0};
-  std::vector<double> alert_rates = {2, 4, 8, 40};
+  std::vector<double> alert_rates = {2, 4, 8, 30};
   double duration_s = 70;
   double incident_lifetime_s = 10;
   // Each manager of this many members runs for `hub_cpu_fraction` of the time.

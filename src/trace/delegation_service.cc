@@ -172,7 +172,8 @@ void DelegationService::handle_delegation(const NodeId& sender, wire::Delegation
   if (!status) return;
   Duration wait{};
   if (can_reply && delegation.has_queue_report()) {
-    wait = context_.queue_delays.record_report(sender.asn, *status, delegation.queue_report());
+    wait = measure_wait(delegation.queue_report(), *status);
+    context_.queue_delays.record_report(sender.asn, *status, delegation.queue_report());
   }
   const TimePoint deadline = status->to_local_time(delegation.deadline_ns());
   if (deadline <= context_.loop.now()) {
@@ -204,6 +205,7 @@ void DelegationService::handle_delegation(const NodeId& sender, wire::Delegation
   }
   if (!can_reply && !request->request->has_order()) return;
   request->sender = sender.asn;
+  request->is_in_burst = wait > LoadShedder::kMinRefusedWait;
   shedder_.record_request(*request->request, request->origin);
 
   const auto charge = charge_relay_memory(*request, estimate_relayed_bytes(delegation));
@@ -225,10 +227,17 @@ void DelegationService::handle_delegation(const NodeId& sender, wire::Delegation
   start_request(relayed_requests_, id);
 }
 
-// A wait in the network or during a pause is no reason, because refusing would not shorten it.
+// The measured round trip includes the backlog, but twice the clock error is that of an idle path.
+// A wait in the network or during a pause does not count, because refusing would not shorten it.
+Duration DelegationService::measure_wait(const wire::QueueReport& report,
+                                         const PeerStatus& sender_status) const {
+  return std::min(context_.loop.now() - sender_status.to_local_time(report.sent_ns()) -
+                      2 * sender_status.clock_error,
+                  context_.loop.get_busy_duration());
+}
+
 bool DelegationService::should_shed(const wire::Delegation& delegation, Duration wait,
                                     TimePoint deadline) const {
-  wait = std::min(wait, context_.loop.get_busy_duration());
   wire::Request request;
   return wait > LoadShedder::kMinRefusedWait &&
          parse_bounded_message(delegation.request().payload(), request) &&

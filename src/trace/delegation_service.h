@@ -58,6 +58,7 @@ class DelegationService final : public Requester {
   void handle_delegation(const NodeId& sender, wire::Delegation& delegation);
   Result<VerifiedRequest> verify_delegation(const wire::Delegation& delegation,
                                             const PeerStatus& sender_status) const;
+  Duration measure_wait(const wire::QueueReport& report, const PeerStatus& sender_status) const;
   bool should_shed(const wire::Delegation& delegation, Duration wait, TimePoint deadline) const;
   std::shared_ptr<void> charge_relay_memory(const VerifiedRequest& request, size_t byte_count);
   void reject_delegation(const NodeId& sender, const wire::Delegation& delegation,

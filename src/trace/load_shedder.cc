@@ -28,11 +28,13 @@ double compute_rank(const wire::Request& request, Asn origin) {
 }  // namespace
 
 std::optional<LoadShedder::QueryClass> LoadShedder::classify_request(const wire::Request& request) {
-  if (request.query().samples().ages_ms().empty()) return std::nullopt;
+  const wire::Query& query = request.query();
+  if (query.samples_all_links() || !query.sampled_links().empty()) return QueryClass::kLaterRound;
+  if (query.samples().ages_ms().empty()) return std::nullopt;
   const wire::Priority priority = get_effective_priority(request);
   if (priority == wire::PRIORITY_TRACE) return QueryClass::kTrace;
   if (priority == wire::PRIORITY_LATER_ROUND) return QueryClass::kLaterRound;
-  return request.query().is_survey() ? QueryClass::kSurvey : QueryClass::kFirstRound;
+  return query.is_survey() ? QueryClass::kSurvey : QueryClass::kFirstRound;
 }
 
 bool LoadShedder::should_refuse(const wire::Request& request, Asn origin, Duration wait,

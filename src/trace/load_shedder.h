@@ -22,7 +22,7 @@ class LoadShedder {
 
   explicit LoadShedder(const Clock& clock) : clock_(clock) {}
 
-  // `request` is not verified yet. Never true for an order or a query without samples, on which
+  // `request` is not verified yet. Never true for an order or a query for counts alone, on which
   // renewals depend.
   bool should_refuse(const wire::Request& request, Asn origin, Duration wait,
                      Duration remaining_time) const;

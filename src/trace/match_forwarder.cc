@@ -48,7 +48,7 @@ void MatchForwarder::add_request(VerifiedRequest& request, const wire::Signed& m
                                  Source source) {
   if (entries_.size() >= kMaxForwardedRequestCount || entries_.contains(request.hash)) return;
   const TimePoint now = context_.loop.now();
-  request.is_in_burst = count_recent_requests() >= kMinBurstRequestCount;
+  request.is_in_burst |= count_recent_requests() >= kMinBurstRequestCount;
   arrival_times_.push_back(now);
   Entry& entry = entries_[request.hash];
   entry.request_hash = request.hash;

@@ -28,8 +28,8 @@ wire::QueueReport QueueDelayMonitor::make_report() const {
   return report;
 }
 
-Duration QueueDelayMonitor::record_report(Asn sender, const PeerStatus& status,
-                                          const wire::QueueReport& report) {
+void QueueDelayMonitor::record_report(Asn sender, const PeerStatus& status,
+                                      const wire::QueueReport& report) {
   const TimePoint now = clock_.now();
   neighbor_peaks_[sender].add_sample(std::chrono::milliseconds(report.queue_delay_ms()), now);
 
@@ -39,7 +39,6 @@ Duration QueueDelayMonitor::record_report(Asn sender, const PeerStatus& status,
   last_delay_ = exclude_pause(now - status.to_local_time(report.sent_ns()) - status.round_trip / 2 -
                               status.clock_error);
   local_peak_.add_sample(std::min(last_delay_, other_sender_delay_), now);
-  return last_delay_;
 }
 
 Duration QueueDelayMonitor::scale_interval(Duration min_interval) const {

@@ -16,8 +16,7 @@ class QueueDelayMonitor {
   explicit QueueDelayMonitor(const Clock& clock) : clock_(clock) {}
 
   wire::QueueReport make_report() const;
-  // Returns for how long the message has waited, here or on its way.
-  Duration record_report(Asn sender, const PeerStatus& status, const wire::QueueReport& report);
+  void record_report(Asn sender, const PeerStatus& status, const wire::QueueReport& report);
   // `delay` is by how much a timer of this manager was late.
   void record_timer_delay(Duration delay);
 

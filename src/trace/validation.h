@@ -23,7 +23,7 @@ struct VerifiedRequest : IncomingRequest {
   Asn sender;  // The neighbor that delivered it. Unset at the origin.
   // If set, this member refuses the request but passes it on: another may find its prefix valid.
   std::optional<std::string> refusal;
-  bool is_in_burst = false;  // This manager has recently forwarded other queries.
+  bool is_in_burst = false;  // This manager has a backlog, or has just forwarded other queries.
 };
 
 // Returns the watch's filter and then its further filters.

@@ -24,6 +24,8 @@ TEST_F(LoadShedderTest, NeverRefusesWhatRenewalsNeed) {
   wire::Request request = make_query();
   request.mutable_query()->clear_samples();
   EXPECT_EQ(find_max_wait(request), 3s);
+  request.mutable_query()->set_samples_all_links(true);
+  EXPECT_LT(find_max_wait(request), 1s);
   request.mutable_order();
   EXPECT_EQ(find_max_wait(request), 3s);
 }
