@@ -40,3 +40,40 @@ is the next thing to try.
 
 The system test does not saturate a CPU, because capacity would then vary with the tests that run
 beside it. A round trip of 200 ms makes the window the bottleneck on any machine.
+
+## Refusing by deadline
+
+The limits above count running work. A manager that is short of CPU time never has much running: its backlog is in its sockets, and it served
+every query late. The decision therefore has to be made when a delegation is read, from how long it has waited.
+
+| Option | Assessment |
+|---|---|
+| A controller that adapts an admitted fraction | Not built. It lags, and needs tuning per machine |
+| The same threshold for every query | Not built. Each hub would pass a different random tenth, and a round needs all of its hubs |
+| **A threshold between 1/16 and 1/8 of the query's time, by a hash of its incident** | Chosen. The backlog settles where the admitted incidents fill the CPU, and all hubs admit the same ones |
+
+The wait counts only as far as the event loop was busy without interruption. A lossy link or a pause therefore causes no refusal, which would not help.
+
+`HubOverloadTest` has 200 members around one hub on a modelled CPU. At ten times the capacity:
+
+| | Complete queries per second (18 at the capacity) | Queries with a failure other than `busy` | Slowest order |
+|---|---|---|---|
+| Before | 6.3 | 1,737 of 1,800 | Never answered |
+| With refusal | Over 80% of 18 | 0 | 1.2 s |
+
+The first row is from a coarser model, in which sending was free. That model also showed the design's weakness: if most of a query's cost comes
+after its admission, the backlog overshoots, and orders still timed out.
+
+Wrong guesses on real daemons:
+
+- **The wait is the delay less half of the round trip.** Heartbeats wait in the same backlog, so this halved it.
+- **Only queries with samples are expensive.** Requests for samples went to every member and were never refused.
+- **All managers on one CPU are an overloaded alliance.** At ten times its capacity, merely storing the alerts and taking their samples exceeds that
+  CPU, and no relay can refuse that. `--shared-cpu` gave 0.53 incidents a second against a peak of 2.9. The only cure would be to refuse a lone
+  alert on a slow host, which is the wrong default. The benchmark now slows the hubs.
+
+### The slow alliance
+
+`KnownIssueSlowAllianceMissesDeadlines` runs each daemon for 50 ms in every 2 to 2.7 s. Sampling takes one period. The query then waits for two managers, a probe,
+and the three managers of the way back, about half a period each. That is about 9 s of the 10 s on average, if no timeout is ever too short. Admission cannot help, because
+no daemon has a backlog. The test still fails.

@@ -64,3 +64,22 @@ only a few are missing. A reentry that is limited meanwhile is released later.
   edge links stayed unlimited although the only other way in was a peer that provably never had the
   packet. The check now follows the unobserved links upstream. Its first version forgot that an
   upstream *match* is also a way in, and named an innocent link in 2 of 3,000 schedules.
+
+## A link count for any alliance
+
+5,000 members with 15 links each have 150,000 directed links, so the constant no longer gave the stated bound.
+
+| Option | Assessment |
+|---|---|
+| Sum the members' reported counts | One member could raise everybody's threshold, and an ingress has no such sum |
+| Divide the error among the members, and each member's part among the links that it reports | Safe, because a member that understates harms only its own links. It needs a new field, and a default for 3ceab89 |
+| **The roster's members times the most links that one may have** | Chosen. It needs no statement at all |
+
+The tail falls so fast that the overestimate is cheap. Required matches:
+
+| Members | μ = 0.125 (a first round) | μ = 1 | μ = 100 |
+|---|---|---|---|
+| Up to 8, and before | 16 | 20 | 206 |
+| 40 | 16 | 21 | 208 |
+| 1,000 | 16 | 22 | 212 |
+| 5,000 | 16 | 23 | 214 |

@@ -123,3 +123,14 @@ manager skips the probe.
 
 Buckets from before a probe's restart or a change of the protected prefixes summarize all destinations,
 so a dense link is not skipped until they leave the searched interval.
+
+## Merged summaries and shared lookups
+
+`bifrost-bench cost --seed 7 --counters`, first 3 s of an incident, one run each on a busy machine. Bytes do not depend on that.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Consecutive buckets share a summary while it has at most 256 slots and spans at most 20 s | Bytes that probes send, per call | 2.4 kB | 0.5 kB |
+| One lookup message per probe process, with `--shared-probes` against one process per link | Bytes that probes receive | 9.2 MB | 3.5 MB |
+
+A dense link's buckets exceed 256 slots and stay separate. Summary requests are still one frame per link, but those of one process share a write.

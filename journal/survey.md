@@ -1,6 +1,7 @@
 # Surveying before sending samples
 
 **Partly superseded** by [match-forwarding.md](match-forwarding.md): a round that places limits now follows its matches first.
+The [last section](#surveys-without-signatures) describes the present survey.
 
 ## Problem
 
@@ -60,3 +61,59 @@ run each, in simulated time without CPU limits. Bytes are those of delegations a
 The fast path is the fastest for a single incident. Every member on the flood's paths then gets the samples
 twice or more, and 100 simultaneous incidents are limited by CPU, so it is off. Using its answers in place of the
 second phase would remove the duplicates; that is not built.
+
+## Surveys without signatures
+
+A signed survey cost about 0.4 s of CPU time at 1,000 members, of which 0.15 s were signatures and the rest messages, timers
+and per-request state. A hundred a second would need 40 cores. P1 needs a statement of every member, so the floor is one check per
+member and incident; the question was how cheap that check can be.
+
+| Option | Assessment |
+|---|---|
+| One signature over a Merkle tree of a member's answers | Not built. It saves only the signing. Each member still verifies each request and each origin N answers: about 0.11 s of the 0.15 s |
+| Relays aggregate and sign | A relay could forge "not seen" |
+| Members publish their summaries | Quadratic traffic, and it discloses destinations |
+| A MAC per member in the request, and one in the answer | Not built. The request grows by 16 bytes per member below a relay |
+| **The answer is a MAC of the question and the verdict, and the question has none** | Chosen |
+
+A question needed authentication only because its answer tells who carries traffic to a destination. A tag that hides the verdict
+removes that reason. The origin tries the five verdicts. The keys come from X25519 on the members' signing keys, so the roster is unchanged.
+Deriving a key costs more than the two signatures that it replaces, and in a burst every origin is new, so managers derive all keys in advance.
+
+The rest follows from treating the survey as best effort in front of the signed one:
+
+- No failover, acknowledgment or admission queue. A relay slices a preorder tree and adds an offset to each tag's index.
+- A flush is immediate after a quiet time, and otherwise every 100 ms. In `SurveyServiceTest`, 100 surveys of 200 members take under a fifth of
+  the messages of separate ones.
+- No reference time is translated. The member checks every instant that the origin's timeout allows, which widens its window by up to 6 s.
+
+With 150 networks on real daemons, 17 rounds got 2,080 tags and needed no signed survey. Their 1,168 signature checks were all for
+queries with samples, counts and orders; signed surveys would have added about 4,200.
+
+### What the first full-size runs showed
+
+Lateness caused further work on 48 hosts with 1,000 alerts:
+
+| Symptom | Cause | Change |
+|---|---|---|
+| 13 probe calls per link and second | I blamed urgent surveys, which waited only 100 ms for a new summary. Most were in fact the broadcasts of reflection rounds | While surveys are frequent, all queries share two summaries a second. It bounds what surveys could cause |
+| 7,000 to 22,000 members a second got a signed survey | Silence behind a late hub ended the unsigned one | 64 or more silent members get a second unsigned attempt around the silent relay, and are awaited |
+
+Two older choices did the same. A hub whose probe process was late had every link unknown, so it forwarded the samples to all of its
+neighbors, and then sent an answer that the origin discarded for its size. It now forwards over at most four such links and answers `busy`.
+These four changes went in together and were not measured separately.
+
+### Sending only the matching samples: not built
+
+Each sample needs only its own path, which would save about three quarters of the bytes. This is reasoned, not measured.
+
+- **Authentication.** An ingress places a limit on the samples, so they must be the origin's. The samples of one path are a random subset, and a Merkle
+  proof for a subset of density p takes about log2(1/p) hashes of 16 bytes per sample, beside a sample of 16 bytes. That breaks even at a third.
+- **Bias.** Even with proofs, a relay could withhold the completed handshakes and so turn a verdict into `flood`. The origin can query
+  the remainder, but the limit is in force by then.
+- **Several paths.** A member with two downstream neighbors gets two subsets at different times and must search and sign twice. The managers' profile
+  is dominated by wakeups and not by bytes, so CPU time would rise.
+- **Within a member**, searching the outbound links first and only their matches on the inbound ones needs no trust. It saves about a third of the lookups'
+  bytes, adds a stage before every limit, and is wrong for lossy probes and for samples that were dropped inside the member.
+
+Samples therefore stay whole, and go only to the members and probe processes that carry traffic to the destination.
