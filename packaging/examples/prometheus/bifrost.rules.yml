@@ -111,7 +111,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The clocks of {{ $labels.instance }} and probe {{ $labels.link }} differ"}
       - alert: BifrostOverloaded
-        expr: rate(bifrost_requests_busy_total[2m]) > 0 or rate(bifrost_api_responses_total{status="503"}[2m]) > 0
+        expr: rate(bifrost_requests_busy_total[2m]) > 0 or rate(bifrost_requests_shed_total[2m]) > 0 or rate(bifrost_api_responses_total{status="503"}[2m]) > 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} refuses requests as busy"}
