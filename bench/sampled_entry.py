@@ -23,6 +23,8 @@ from support.packets import build_pcap  # type: ignore # noqa: E402
 from test_flow_export import VICTIM_ADDRESS, Network, create_alliance  # type: ignore # noqa: E402
 
 SAMPLING_RATE = 2000
+EXPORTER_COUNT = 4  # One pmacctd process misses packets above about 0.5 Mpps.
+QUEUE_COUNT = min(4, os.cpu_count() or 1)
 FLOOD_DURATION_S = 6
 LEARNING_S = 7
 POLL_INTERVAL_S = 0.02
@@ -57,14 +59,30 @@ def measure_run(network: Any, flood_pps: int, sender_count: int) -> dict[str, An
         " { type filter hook ingress device victim priority 0 ; } ;"
         " add rule netdev sink input udp sport 123 drop"
     )
-    network.start_alliance("sflow", LEARNING_S, sampling_rate=SAMPLING_RATE)
+    for node, interface in (("upstream", "upstream"), ("b", "upstream"), ("b", "core"),
+                            ("a", "core"), ("a", "victim"), ("victim", "victim")):
+        network.nodes[node].run(f"ethtool -L {interface} rx {QUEUE_COUNT} tx {QUEUE_COUNT}")
+    network.start_daemons()
+    for index in range(EXPORTER_COUNT):
+        network.start_exporter(
+            "upstream",
+            "sflow",
+            sampling_rate=SAMPLING_RATE,
+            sfprobe_agentsubid=index,
+            pcap_filter=f"ip and ip[15] % {EXPORTER_COUNT} = {index}",
+        )
+    time.sleep(LEARNING_S)
     options = f"--intf1=upstream --preload-pcap --pps={sender_pps} --pps-multi=50"
     options += f" --loop={FLOOD_DURATION_S // 3}"
     initial_count = count_entering_packets(network)
-    # The time counts from the senders' start, and so includes their loading of the captures.
-    start_time = time.monotonic()
     for capture in captures:
         network.nodes["upstream"].start(["tcpreplay", *options.split(), capture], f"{capture}.log")
+    deadline = time.monotonic() + FLOOD_DURATION_S
+    start_time = time.monotonic()  # The last time without a packet of the flood.
+    while (poll_time := time.monotonic()) < deadline:
+        if count_entering_packets(network) > initial_count + 20:
+            break
+        start_time = poll_time
     result: dict[str, Any] = {"named_after_s": None}
     entry: dict[str, Any] = {}
     with network.nodes["a"].enter():

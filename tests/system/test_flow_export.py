@@ -88,14 +88,14 @@ class Network(RouterAlliance):
         path = self.directory / name
         path.write_text(edit(path.read_text()))
 
-    def start_exporter(self, link, protocol, ports=(6343,), sampling_rate=SAMPLING_RATE):
-        """`protocol` is "sflow", or the version of NetFlow or IPFIX."""
+    def start_exporter(self, link, protocol, ports=(6343,), **overrides):
+        """`protocol` is "sflow", or the version of NetFlow or IPFIX. `overrides` are pmacct's."""
         plugin = "sfprobe" if protocol == "sflow" else "nfprobe"
         settings = {
             "pcap_interface": link,
             "pcap_direction": "in",
             "promisc": "false",
-            "sampling_rate": sampling_rate,
+            "sampling_rate": SAMPLING_RATE,
             "plugins": ",".join(f"{plugin}[p{port}]" for port in ports),
             **{f"{plugin}_direction[p{port}]": "in" for port in ports},
             **{f"{plugin}_ifindex[p{port}]": IFINDEXES[link] for port in ports},
@@ -111,7 +111,8 @@ class Network(RouterAlliance):
                 "nfprobe_source_ip": "127.0.0.1",
                 "nfprobe_timeouts": "udp=1:tcp=1:general=1:maxlife=2:expint=1",
             }
-        config = self.directory / f"pmacct-{link}.conf"
+        settings |= overrides
+        config = self.directory / f"pmacct-{link}-{settings.get('sfprobe_agentsubid', 0)}.conf"
         config.write_text("".join(f"{key}: {value}\n" for key, value in settings.items()))
         # In a PID namespace of its own, its plugins end with it.
         command = ["unshare", "--pid", "--kill-child", "pmacctd", "-f", config]
@@ -346,13 +347,14 @@ def test_ipfix_frame_sections_name_and_limit_an_entry_through_an_exporter_restar
         address = "127.0.0.1"
         sampling_rate = {SAMPLING_RATE}
         default_ifindex = {IFINDEXES["upstream"]}
-        [policy]
-        sampled_link_mode = "automatic"
         """
+    policy = '\n[policy]\nsampled_link_mode = "automatic"\n'
     for name in ("b/manager.toml", "b/manager-1.toml"):
-        network.edit_config(name, lambda text: text + settings)
+        network.edit_config(name, lambda text: text.replace("\n[policy]\n", policy) + settings)
     network.start_alliance("psamp", learning_s=7)
     network.start_flood()
+    time.sleep(1)
+    network.run_cli("a", f"alert {VICTIM_ADDRESS} --vector udp")
     network.wait_for_lease("active")
     time.sleep(RATE_WINDOW_S)
     incident = network.wait_for_incident(lambda each: has_steady_entry(each["ingress"]))

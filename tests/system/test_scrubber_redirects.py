@@ -105,12 +105,13 @@ def test_console_shows_and_revokes_a_redirect(network, tmp_path_factory):
     with network.nodes["a"].enter():
         manager = network.get_manager("a")
         assert manager.request("POST", f"{path}/overrides", choice).status == 200
-        console = Console()
+        console = Console(network.directory)
         try:
             console.sign_in(manager)
             console.driver.get(f"{manager.api_url}/#/incidents/{network.incident_id}")
             console.wait_for_text("[aria-label=Entries] .badge.good", "scrubbed")
-            assert not any("dirty" in text for text in console.read_texts("td, .source"))
+            entries = console.read_texts("[aria-label=Entries] td, .source")
+            assert not any("dirty" in text for text in entries)
             for text in ("is announced", f"capacity of {2 * FLOOD_PPS // 1000}", "pinned"):
                 console.wait_for_text(f"{banner}.good", text)
             console.wait_for_text(".tile.good", "redirected to the scrubber")
