@@ -11,7 +11,9 @@ import {
   formatLink, formatOfferedRate, formatOverride, formatPercentage, formatRate, formatTime,
   MemberDirectory,
 } from './format.js';
-import {renderEntriesCard, renderLimitsCard, renderProposalsCard} from './incident_tables.js';
+import {
+  openOverrideDialog, renderEntriesCard, renderLimitsCard, renderProposalsCard,
+} from './incident_tables.js';
 import {isInForce, renderLeaseActions} from './lease_controls.js';
 import {renderPathCard} from './path_graph.js';
 import {renderRateCard} from './rate_chart.js';
@@ -159,14 +161,19 @@ function renderRedirectBanner(context, incident) {
   if (!redirect) return false;
   const attributes = {role: 'status', 'data-key': 'redirect'};
   const subject = `The redirect to the scrubber at ${redirect.link}`;
-  if (incident.state !== 'open' || ['withdrawn', 'expired'].includes(redirect.state)) {
-    return h('div.banner.neutral', attributes, `${subject} has ended.`);
-  }
   const override = incident.overrides.find((each) => isRedirectOverride(incident, each));
+  const overrideControls = override !== undefined && [
+    renderNote(formatOverride(override)),
+    renderMemberAction(context, 'secondary', 'Override',
+      () => openOverrideDialog(context, incident, {entry: override, override})),
+  ];
+  if (['withdrawn', 'expired'].includes(redirect.state)) {
+    return h('div.banner.neutral', attributes, `${subject} has ended.`, overrideControls);
+  }
   const severity = isInForce(redirect) && !redirect.ineffective ? 'good' : 'warning';
   return h(`div.banner.${severity}`, attributes,
     `${subject} is ${formatConstant(redirect.state)}. ${describeScrubberLoad(redirect)}`,
-    renderNote([redirect.detail, override && formatOverride(override)].filter(Boolean).join('; ')),
+    renderNote(redirect.detail || ''), overrideControls,
     context.status !== null && renderLeaseActions(context, redirect));
 }
 

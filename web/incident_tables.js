@@ -31,12 +31,12 @@ const OVERRIDE_MODES = {
 /**
  * @param {PageContext} context
  * @param {Incident} incident
- * @param {Source} source
+ * @param {{entry: Entry | Override, override?: Override}} source
  */
-function openOverrideDialog(context, incident, {entry, override}) {
+export function openOverrideDialog(context, incident, {entry, override}) {
   const {asn, link, direction} = entry;
   openDialog(context, {
-    title: `Override the verdict on ${link} of AS${asn}`,
+    title: `Override the decision on ${link} of AS${asn}`,
     content: [
       h('fieldset', {}, Object.entries(OVERRIDE_MODES).map(([value, label]) => h('label', {},
         h('input', {

@@ -53,7 +53,10 @@ export function listSources(incident) {
   };
   for (const limit of incident.limits) getSource(limit).limits.push(limit);
   for (const override of incident.overrides) {
-    if (!override.requests && !isRedirectOverride(incident, override)) {
+    // A closed incident has no redirect by which to recognize that link.
+    const mayBeRedirect = incident.state !== 'open' && override.direction === 'out' &&
+      !sourcesByLink.has(getLinkKey(override));
+    if (!override.requests && !mayBeRedirect && !isRedirectOverride(incident, override)) {
       getSource(override).override = override;
     }
   }

@@ -102,6 +102,7 @@ def test_console_shows_and_revokes_a_redirect(network, tmp_path_factory):
     path = f"/v1/incidents/{network.incident_id}"
     choice = {"asn": network.asns["a"], "link": "dirty", "direction": "out", "mode": "pinned"}
     banner = "[data-key=redirect]"
+    entries = "[aria-label=Entries] td, .source"
     with network.nodes["a"].enter():
         manager = network.get_manager("a")
         assert manager.request("POST", f"{path}/overrides", choice).status == 200
@@ -110,8 +111,7 @@ def test_console_shows_and_revokes_a_redirect(network, tmp_path_factory):
             console.sign_in(manager)
             console.driver.get(f"{manager.api_url}/#/incidents/{network.incident_id}")
             console.wait_for_text("[aria-label=Entries] .badge.good", "scrubbed")
-            entries = console.read_texts("[aria-label=Entries] td, .source")
-            assert not any("dirty" in text for text in entries)
+            assert "dirty" not in str(console.read_texts(entries))
             for text in ("is announced", f"capacity of {2 * FLOOD_PPS // 1000}", "pinned"):
                 console.wait_for_text(f"{banner}.good", text)
             console.wait_for_text(".tile.good", "redirected to the scrubber")
@@ -124,7 +124,8 @@ def test_console_shows_and_revokes_a_redirect(network, tmp_path_factory):
             console.wait_for_text(f"{banner}.warning", "is revoked")
 
             manager.request("DELETE", path)
-            console.wait_for_text(f"{banner}.neutral", "has ended")
+            console.wait_for_text(".badge", "closed")
+            assert "dirty" not in str(console.read_texts(entries))
             console.click_label("Leases")
             console.wait_for_text("td", "none needed")
             assert console.list_script_errors() == []
