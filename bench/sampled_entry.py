@@ -20,7 +20,12 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests/system"))
 from support.enforcement import build_routable_frame  # type: ignore # noqa: E402
 from support.namespaces import Namespace  # type: ignore # noqa: E402
 from support.packets import build_pcap  # type: ignore # noqa: E402
-from test_flow_export import VICTIM_ADDRESS, Network, create_alliance  # type: ignore # noqa: E402
+from test_flow_export import (  # type: ignore # noqa: E402
+    REPLICA_PORTS,
+    VICTIM_ADDRESS,
+    Network,
+    create_alliance,
+)
 
 SAMPLING_RATE = 2000
 EXPORTER_COUNT = 4  # One pmacctd process misses packets above about 0.5 Mpps.
@@ -67,6 +72,7 @@ def measure_run(network: Any, flood_pps: int, sender_count: int) -> dict[str, An
         network.start_exporter(
             "upstream",
             "sflow",
+            REPLICA_PORTS,
             sampling_rate=SAMPLING_RATE,
             sfprobe_agentsubid=index,
             pcap_filter=f"ip and ip[15] % {EXPORTER_COUNT} = {index}",

@@ -34,7 +34,23 @@ packets without options, and limits the others regardless of length. Three alter
 
 Adding one rule takes 6 to 11 ms at 200 rules and about 50 ms at 1,000, because it rewrites the jump
 rules. Listing still grows faster than the table, so `max_rules` is capped at 1,000 for this back
-end. Beyond that it would need a verdict map and a listing of counters only.
+end. Beyond that it would need a listing of counters only.
+
+## Verdict maps
+
+The base chain compared a packet with each rule's destination, at 15 to 30 ns a rule. It now has one anonymous verdict map for each precedence and prefix length,
+on the masked address, which the kernel hashes. An interval map would need one lookup in all, but a chain of jumps for each destination,
+which grows with the product of inner and outer rules. The listing reads the maps' elements, because a comment cannot name 200 chains.
+
+| Cost of 200 rules over that of one | Comparisons, one run | Maps, three runs |
+|---|---|---|
+| A flood of one rule | 5.8 | 0.95–1.17 |
+| A flood of all rules | 4.2 | 1.4–2.0; on an idle machine 1.1–2.0 with a median of 1.26 (six runs) |
+| Packets for no rule | 16.6 | 1.7–1.9 |
+
+Two costs remain. The lookup takes about 100 to 190 ns more than the one comparison that a single rule keeps, which is the whole ratio of unmatched packets;
+a map for one rule too would only improve the ratio. And each rule has two chains, a gate, a limit and a counter in separate kernel allocations, which a flood
+of all rules probably misses in the caches: its extra cost varied from 100 to 1,000 ns with the host's load, while that of one flooded rule did not.
 
 ## Failures and wrong guesses
 

@@ -33,6 +33,8 @@ At 1:2,000, from the first packet of a flood. The host was shared, with a load a
 | Namespaces, pmacct's sfprobe, the probe's detector, UDP reflection; three runs | 0.52 s each, polled every 0.1 s |
 
 The namespaces delivered only 0.53 to 0.77 Mpps, and the rates from pmacct's samples were 0.30 to 0.49 Mpps. Its capture probably dropped the rest.
+On an idle machine, with 20 senders and four pmacct processes that each take a quarter of the sources, 1.08 to 1.09 Mpps were named after 0.38 to 0.39 s.
+The entry's last rate was 1.16 Mpps in one of those runs and 0 in two, in which only one of the member's two replicas got the export.
 
 ## Where the collector runs
 

@@ -35,7 +35,7 @@ the age for the same SYN and a random number for any other, so the false positiv
 of 2^32 values) and the period is 9 years. nftables and the lab's router keep whole times, and their
 tests of a replay passed unchanged.
 
-## Speed
+## Speed of the first version
 
 `bifrost-bench dataplane`, on a shared 32-core AMD EPYC VM at a load average of 15 to 25. The first
 plan was to generate packets with the live-frames mode of `BPF_PROG_TEST_RUN`. The development kernel
@@ -61,6 +61,47 @@ the benchmark's figure and change nothing at the rates that need the speed, so i
 
 Smaller choices, not measured alone: the coarse clock instead of the exact one; a bucket that drops
 without a write; a bitmap in front of the binary search of verified sources.
+
+## Many rules
+
+The trie cost a flood of 1,000 rules about 60 ns more than one rule, each change sorted all rules again, and the slots ended at 1,024. These
+figures are ns per packet above a bare drop, back to back in a test run, on a host whose speed varied twofold from minute to minute.
+
+| Step | One rule | Flood of all rules | No rule matches, few and many rules |
+|---|---|---|---|
+| Trie, 1,000 rules, three runs | 89–114 | 152–171 | 23–28 and 74–90 |
+| Hash per prefix length, one cache line per rule, no calls; 10,000 rules; one run | 29 | 50 | 9 and 13 |
+| The same through veth | 59–77 | 508 | 143 and 162; the trie had 51–64 with one rule |
+| With a Bloom filter of 8 KiB before the chains, through veth; one run | 109–113 | 530 | 20 and 20 |
+
+The lookup, the inlining and the clock were changed together and not measured alone. This kernel returns through thunks, so the six calls
+of the old path probably made most of its 95 ns. The coarse clock's helper went too: the verifier inlines `bpf_jiffies64()`, and the exact time is cached per tick.
+
+The first table had 256 KiB of chain heads with tags. That made unmatched traffic slower than the trie wherever other work evicts it, hence the filter.
+Each prefix length in use is one more hash: nine lengths of IPv6 cost unmatched traffic 81 ns against 16 (one run). A trie of chains would
+stop at the first hit, but must relink all inner prefixes when an outer one changes.
+
+CPUs take 100 µs of a high rate at once, so that passing packets share no write. A rule that passes everything costs 32 ns on one CPU and on three. The
+old bucket showed no contention on three CPUs either (96 against 99 ns), so this gain is unproven here; it shared its time with the calls.
+
+## What stands in the way
+
+**A flood of 10,000 rules** reads a chain head, the rule's line, and the counter behind its pointer: about 930 KiB in all, against 1 MiB of L2 cache that
+the host shares. A dependent read of 1 MiB took 48 ns in user space here, so a ratio of 1.3, which allows 9 ns, needs state that no exact table of 10,000 rules fits.
+Runs on a quieter host had about 1.7. Counters in one mapped array would save one of the three reads, and would change the pinned format.
+
+**Classes** need one read of a random line in 512 MiB before the verdict, and BPF can neither prefetch nor see the next packet. That read
+alone took 410 to 580 ns, which is over half of 3ceab89's 760 to 860. A profile of the version with huge pages had 85% of its samples on it.
+
+| Idea | Result, in ns |
+|---|---|
+| A Bloom filter with three bits, in place of one, before the verified sources | Part of the 100 that the whole rewrite saves; not measured alone |
+| Huge pages, through 16,384 inner arrays of 32 KiB, which the kernel takes from its direct mapping | Built. With fragmented memory, 620–730 on veth against 560–690. On a fresh machine, 240–260 back to back against 190–1,110, and 390–580 on veth against 380–790. **Removed:** Linux 6.1 waits for a grace period per array, 8.7 s for 512 under QEMU, so a first start would take minutes |
+| A table of 32 MiB, or of 1 MiB | 320 and 290 on veth, which is under half. `retransmission_table_bytes` gives that to a router whose floods stay below 2.7 Mpps |
+| Shrinking the table while the rate is low | Not built. It would meet the target at the benchmark's 0.15 Mpps and gain nothing at 45 |
+| Dropping first and looking up in batches | Not built. Each new client would need a second retransmission |
+
+Debian's 6.1 verifies about 190,000 instructions for each program, of the million that it allows.
 
 ## State across restarts
 
