@@ -50,3 +50,10 @@ queries does.
 
 The first version compared a due time with a clock reading taken earlier in the same callback. Simulated time does not advance within
 a callback, so all unit tests passed, while real managers ran empty rounds in a loop and never searched.
+
+## Found by the simulated family `reflections`
+
+- While an inbound probe of the victim's member was down, forged requests in transit were seen only leaving it, and so counted as its
+  own queries. They cross the spoofer's link, which ended the rule for 10 minutes. During such a gap, a query must now match a customer link.
+- A round starts its trace 100 ms after the first samples. A distant member's samples missed every trace if a nearer member also carried
+  requests. Later rounds now wait for a member whose samples were late.

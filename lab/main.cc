@@ -107,6 +107,8 @@ void add_generate_command(CLI::App& app, GeneratorOptions& options) {
   add_number("--entries", options.entry_count, 1, 1e5, "Entry links per flood");
   add_number("--flood-pps", options.flood_pps, 1, 1e7, "Rate of the largest flood");
   add_number("--min-flood-pps", options.min_flood_pps, 1, 1e7, "Lower bound on a flood's rate");
+  command.add_flag("--reflections", options.has_reflections,
+                   "Use DNS, NTP and CLDAP reflectors; the entries are the spoofers' links");
   add_number("--samples-per-s", options.samples_per_s, 0, 1e7, "Uploaded by all victims together");
   add_number("--traces", options.trace_count, 0, 1e4, "Number of traces of flood packets");
   add_number("--query-packets-per-s", options.query_packets_per_s, 0, 1e9, "Open-loop query load");

@@ -9,6 +9,8 @@ namespace {
 
 constexpr double kMaxOwnQueryLoss = 0.01;
 constexpr double kRequestRuleReleaseSeconds = 75;
+// The longest interval between two searches, and the time to reconnect.
+constexpr double kSearchAfterFaultSeconds = 37;
 
 bool is_alerted_source(const AlertSpec& alert, const FlowSpec& flow) {
   return flow.source_prefixes.size() == 1 && alert.destination.overlaps(flow.source_prefixes[0]);
@@ -149,6 +151,18 @@ ReflectionReport measure_reflection(const GroundTruth& truth, const AlertSpec& a
   return result;
 }
 
+// Returns the time by which every entry of the requests must have been named.
+double find_request_naming_deadline(const Scenario& scenario, const AlertSpec& alert,
+                                    const FlowSpec& flow) {
+  double deadline_s = std::max(flow.start_s, alert.at_s) + scenario.name_deadline_s;
+  for (const FaultSpec& fault : scenario.faults)
+    deadline_s = std::max(deadline_s, fault.until_s.value_or(kNever) + kSearchAfterFaultSeconds);
+  const auto is_owner = [&](const NetworkSpec& network) {
+    return may_protect(network, flow.source_prefixes.front());
+  };
+  return std::ranges::count_if(scenario.networks, is_owner) == 1 ? deadline_s : kNever;
+}
+
 }  // namespace
 
 void check_reflections(const GroundTruth& truth, Report& report) {
@@ -161,6 +175,11 @@ void check_reflections(const GroundTruth& truth, Report& report) {
     if (alert == scenario.alerts.end()) continue;
     const ReflectionReport& result =
         report.reflections.emplace_back(measure_reflection(truth, *alert, flow));
+    const double deadline_s = find_request_naming_deadline(scenario, *alert, flow);
+    if (!result.named_s &&
+        deadline_s < std::min({flow.stop_s, scenario.duration_s, alert->close_s.value_or(kNever)}))
+      add_violation(report, "deadline", "an entry of {} was not named by {:.1f} s", flow.id,
+                    deadline_s);
     if (result.queries.get_fraction() >= kMaxOwnQueryLoss) {
       add_violation(report, "own_queries",
                     "rules dropped {:.0f} of the {:.0f} queries of {} to port {}",

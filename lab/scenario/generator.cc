@@ -20,6 +20,18 @@ constexpr double kSharedClientFraction = 0.8;
 constexpr std::array kFloodVectors = {"tcp_syn",     "udp",      "dns_response",
                                       "tcp_ack",     "tcp_syn",  "icmp",
                                       "tcp_syn_ack", "fragment", "tcp_rst"};
+constexpr size_t kReflectorLinkCount = 3;
+constexpr double kOwnQueryPps = 100;
+
+struct ServiceTraffic {
+  uint16_t port = 0;
+  int forged_payload_size = 0;
+  int min_query_size = 0;  // Of the payload of the victim's own queries.
+  int max_query_size = 0;
+};
+
+constexpr std::array<ServiceTraffic, 3> kServiceTraffic = {
+    {{53, 36, 28, 60}, {123, 8, 48, 48}, {389, 52, 70, 120}}};
 
 // The private 16-bit range ends at 65534; larger alliances continue in the 32-bit one.
 uint32_t get_asn(int network) {
@@ -53,7 +65,8 @@ class ScenarioGenerator {
     for (int rank = 0; rank < options_.incident_count; ++rank) {
       add_incident(rank, victims[rank % victims.size()]);
     }
-    for (int index = 0; index < options_.trace_count && !alerts_.empty(); ++index) add_trace();
+    const int trace_count = alerts_.empty() || options_.has_reflections ? 0 : options_.trace_count;
+    for (int index = 0; index < trace_count; ++index) add_trace();
     for (int index = 0; index < options_.fault_count; ++index) add_random_fault();
     add_manager_failures();
     Json query_loads = Json::array();
@@ -152,11 +165,11 @@ class ScenarioGenerator {
     }
   }
 
-  // Follows a random shortest path to `victim`. A detour may first move sideways by one hop.
-  std::vector<std::string> draw_path(const EdgeLink& entry, int victim,
+  // Follows a random shortest path to `exit`. A detour may first move sideways by one hop.
+  std::vector<std::string> draw_path(const EdgeLink& entry, const EdgeLink& exit,
                                      const std::vector<int>& distances, bool allows_detour) {
     std::vector<std::string> links = {entry.id};
-    for (int network = entry.network; network != victim; allows_detour = false) {
+    for (int network = entry.network; network != exit.network; allows_detour = false) {
       std::vector<int> candidates = neighbors_[network];
       std::erase_if(candidates, [&](int neighbor) {
         return distances[neighbor] >= distances[network] + (allows_detour ? 1 : 0);
@@ -165,19 +178,21 @@ class ScenarioGenerator {
       links.push_back(format_member_link(network, next));
       network = next;
     }
-    links.push_back(edge_links_[victim].id);
+    links.push_back(exit.id);
     return links;
   }
 
-  Json draw_paths(std::span<const int> entries, int victim) {
-    const std::vector<int> distances = compute_distances(neighbors_, victim);
+  // Both parameters are indexes of `edge_links_`.
+  Json draw_paths(std::span<const int> entries, int exit_index) {
+    const EdgeLink& exit = edge_links_[exit_index];
+    const std::vector<int> distances = compute_distances(neighbors_, exit.network);
     const std::vector<double> shares = compute_zipf_shares(entries.size(), 1);
     Json paths = Json::array();
     for (size_t rank = 0; rank < entries.size(); ++rank) {
       const EdgeLink& entry = edge_links_[entries[rank]];
       std::map<std::vector<std::string>, double> path_shares;
-      path_shares[draw_path(entry, victim, distances, false)] += 0.6 * shares[rank];
-      path_shares[draw_path(entry, victim, distances, true)] += 0.4 * shares[rank];
+      path_shares[draw_path(entry, exit, distances, false)] += 0.6 * shares[rank];
+      path_shares[draw_path(entry, exit, distances, true)] += 0.4 * shares[rank];
       for (const auto& [links, share] : path_shares) {
         paths.push_back({{"share", share}, {"links", links}});
         for (const std::string& link : links) {
@@ -204,30 +219,24 @@ class ScenarioGenerator {
     return paths;
   }
 
-  void add_incident(int rank, int victim) {
-    const int ordinal = rank / topology_.node_count;  // Among the incidents of this victim.
-    const bool is_ipv6 = rank % 4 == 3;
-    const std::string destination =
-        is_ipv6 ? fmt::format("2001:db8:{:x}:{:x}::1/128", victim, ordinal)
-                : fmt::format("{}.{}/32", format_ipv4_subnet(victim, ordinal % 4), ordinal / 4 + 1);
-    const char* vector = kFloodVectors[rank % kFloodVectors.size()];
-    const double pps = std::round(std::max(options_.flood_pps / (rank + 1),
-                                           std::min(options_.min_flood_pps, options_.flood_pps)));
-
+  void add_flood_flows(int rank, int victim, const std::string& destination, const char* vector,
+                       double pps) {
     std::vector<int> entries = draw_permutation(edge_links_.size());
     std::erase(entries, victim);
     const size_t entry_count =
         std::clamp<size_t>(entries.size() * 3 / 4, 1, static_cast<size_t>(options_.entry_count));
     entries.resize(std::min(entries.size(), entry_count + kLegitimateEntryCount));
-    Json flow = {{"id", fmt::format("flood-{}", rank)},
-                 {"attack", true},
-                 {"destination", destination},
-                 {"vector", vector},
-                 {"pps", pps},
-                 {"start_s", kFloodStartSeconds},
-                 {"stop_s", flood_stop_s_},
-                 {"source_prefixes", Json::array({networks_[victim]["prefixes"][is_ipv6 ? 1 : 0]})},
-                 {"paths", draw_paths(std::span(entries).first(entry_count), victim)}};
+    Json flow = {
+        {"id", fmt::format("flood-{}", rank)},
+        {"attack", true},
+        {"destination", destination},
+        {"vector", vector},
+        {"pps", pps},
+        {"start_s", kFloodStartSeconds},
+        {"stop_s", flood_stop_s_},
+        {"source_prefixes",
+         Json::array({networks_[victim]["prefixes"][destination.ends_with("/128") ? 1 : 0]})},
+        {"paths", draw_paths(std::span(entries).first(entry_count), victim)}};
     flows_.push_back(flow);
     const std::vector<int> legitimate_entries(entries.rbegin(), entries.rend() - entry_count + 1);
     flow.erase("source_prefixes");
@@ -240,6 +249,70 @@ class ScenarioGenerator {
          {"source_pool", {{"seed", rank}}},
          {"paths", add_shared_paths(draw_paths(legitimate_entries, victim), flow["paths"])}});
     flows_.push_back(flow);
+  }
+
+  // Requests, replies, the victim's own queries and their answers each draw their own paths.
+  void add_reflection_flows(int rank, int victim, const std::string& address, double pps) {
+    std::vector<int> spoofers = draw_permutation(edge_links_.size());
+    std::erase(spoofers, victim);
+    const size_t reflector_count = std::min(kReflectorLinkCount, spoofers.size() / 2);
+    const std::vector<int> reflectors(spoofers.end() - reflector_count, spoofers.end());
+    spoofers.resize(spoofers.size() - reflector_count);
+    // Requests from the victim's own network would need an operator's approval.
+    std::erase_if(spoofers, [&](int index) { return edge_links_[index].network == victim; });
+    spoofers.resize(std::min<size_t>(spoofers.size(), options_.entry_count));
+    if (reflectors.empty() || spoofers.empty()) return;
+    Json request_paths = Json::array();
+    for (const int reflector : reflectors)
+      std::ranges::copy(draw_paths(spoofers, reflector), std::back_inserter(request_paths));
+
+    const ServiceTraffic& service = kServiceTraffic[rank % kServiceTraffic.size()];
+    const bool is_ipv6 = address.ends_with("/128");
+    Json flow = {{"id", fmt::format("flood-{}", rank)},
+                 {"attack", true},
+                 {"destination", is_ipv6 ? "2001:db8:ffff::/120" : "203.0.113.0/24"},
+                 {"vector", "udp"},
+                 {"destination_port", service.port},
+                 {"headers", {{"payload_size", service.forged_payload_size}}},
+                 {"pps", pps},
+                 {"start_s", kFloodStartSeconds},
+                 {"stop_s", flood_stop_s_},
+                 {"source_prefixes", Json::array({address})},
+                 {"paths", request_paths},
+                 {"reflection", {{"paths", draw_paths(reflectors, victim)}}}};
+    flows_.push_back(flow);
+    flow.erase("headers");
+    flow.update(
+        {{"id", fmt::format("legitimate-{}", rank)},
+         {"attack", false},
+         {"destination", is_ipv6 ? "2001:db8:ffff::/126" : "203.0.113.0/30"},
+         {"payload_sizes",
+          Json::array({{{"min", service.min_query_size}, {"max", service.max_query_size}}})},
+         {"pps", kOwnQueryPps},
+         {"start_s", 0},
+         {"stop_s", options_.duration_s},
+         {"paths", draw_paths(std::array{victim}, reflectors.front())},
+         {"reflection",
+          {{"payload_size", 200}, {"paths", draw_paths(std::span(reflectors).first(1), victim)}}}});
+    flows_.push_back(flow);
+  }
+
+  void add_incident(int rank, int victim) {
+    const int ordinal = rank / topology_.node_count;  // Among the incidents of this victim.
+    const bool is_ipv6 = rank % 4 == 3;
+    const std::string destination =
+        is_ipv6 ? fmt::format("2001:db8:{:x}:{:x}::1/128", victim, ordinal)
+                : fmt::format("{}.{}/32", format_ipv4_subnet(victim, ordinal % 4), ordinal / 4 + 1);
+    const char* vector =
+        options_.has_reflections ? "any" : kFloodVectors[rank % kFloodVectors.size()];
+    const double pps = std::round(std::max(options_.flood_pps / (rank + 1),
+                                           std::min(options_.min_flood_pps, options_.flood_pps)));
+
+    if (options_.has_reflections) {
+      add_reflection_flows(rank, victim, destination, pps);
+    } else {
+      add_flood_flows(rank, victim, destination, vector, pps);
+    }
 
     Json& alert = alerts_.emplace_back(Json{
         {"id", fmt::format("alert-{}", rank)},
@@ -361,6 +434,8 @@ Result<Json> generate_scenario(const GeneratorOptions& options) {
     return make_input_error("a varied scenario needs an incident and a duration of {} s",
                             kMinVariedDurationSeconds);
   }
+  if (options.is_varied && options.has_reflections)
+    return make_input_error("a varied scenario cannot have reflections");
   Random random(options.seed);
   if (options.topology_file.empty()) {
     topology = generate_tiered_topology(network_count, (probe_count - network_count) / 2, random);

@@ -19,7 +19,8 @@ struct GeneratorOptions {
   int entry_count = 12;      // Per flood.
   double flood_pps = 45000;  // The flood of rank k has flood_pps / k.
   double min_flood_pps = 2000;
-  double samples_per_s = 5000;  // Uploaded, divided evenly among the incidents.
+  bool has_reflections = false;  // Each flood is a reflection, whose spoofers are its entries.
+  double samples_per_s = 5000;   // Uploaded, divided evenly among the incidents.
   int trace_count = 2;
   double query_packets_per_s = 0;
   std::vector<double> usage_times_s;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "api/incident_report.h"
+#include "api/reflection_resources.h"
 #include "api/resources.h"
 #include "api/timeline.h"
 #include "api/timeline_report.h"
@@ -58,6 +59,7 @@ void NotificationTracker::check_incident(const IncidentView& incident, TimePoint
   }
   if (!incident.is_open()) return;
   check_entries(incident, now, output);
+  check_reflections(incident, now, output);
   const wire::OverloadCause cause = incident.findings.overload_cause();
   if (const std::string id = fmt::format("victim_overloaded/{}/{}", incident.id, to_string(cause));
       cause != wire::OVERLOAD_CAUSE_NONE &&
@@ -90,10 +92,9 @@ void NotificationTracker::check_close(const IncidentView& incident, TimePoint no
   reported_closed_ids_.insert(incident.id);
   Json json = convert_incident_summary(incident);
   const Json& volumes = json["volumes"] = convert_volumes(incident);
-  std::string text =
-      fmt::format("Incident {} was closed by {} after {:.0f} s: {}", incident.id, incident.closed_by,
-                  std::max(0.0, to_seconds(*incident.closed_at - incident.opened_at)),
-                  describe_traffic(json));
+  std::string text = fmt::format(
+      "Incident {} was closed by {} after {:.0f} s: {}", incident.id, incident.closed_by,
+      std::max(0.0, to_seconds(*incident.closed_at - incident.opened_at)), describe_traffic(json));
   if (!volumes.is_null()) text += "; " + summarize_volumes(volumes);
   output.push_back({{"id", id},
                     {"event", "incident_closed"},
@@ -140,6 +141,31 @@ void NotificationTracker::check_entries(const IncidentView& incident, TimePoint 
                         {"incident_id", incident.id},
                         {"entry", std::move(json)},
                         {"proposals", rules}});
+    }
+  }
+}
+
+void NotificationTracker::check_reflections(const IncidentView& incident, TimePoint now,
+                                            std::vector<Json>& output) {
+  if (incident.findings.requester_mode() == wire::REQUESTER_MODE_OBSERVE) return;
+  for (const wire::Reflection& reflection : incident.findings.reflections()) {
+    for (const wire::Reflection::Entry& entry : reflection.entries()) {
+      if (entry.action() != wire::Reflection::ACTION_PROPOSED) continue;
+      const std::string id = fmt::format("request_limit_proposed/{}/{}/{}/{}/{}", incident.id,
+                                         entry.asn(), entry.link(), to_string(entry.direction()),
+                                         reflection.filter().destination_port());
+      if (!observe_condition(id, incident.id, kUndecidedHoldTime, now)) continue;
+      Json json = convert_request_entry(incident, entry);
+      const std::string text = fmt::format(
+          "The requests of the reflection in incident {} enter at link {} of AS{}. {} Proposed: "
+          "{}. To order it: {}",
+          incident.id, entry.link(), entry.asn(), json.value("explanation", ""),
+          describe_traffic(json), json.value("command", ""));
+      output.push_back({{"id", id},
+                        {"event", "request_limit_proposed"},
+                        {"text", text},
+                        {"incident_id", incident.id},
+                        {"entry", std::move(json)}});
     }
   }
 }

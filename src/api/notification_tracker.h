@@ -51,6 +51,7 @@ class NotificationTracker {
   void check_incident(const IncidentView& incident, TimePoint now, std::vector<Json>& output);
   void check_close(const IncidentView& incident, TimePoint now, std::vector<Json>& output);
   void check_entries(const IncidentView& incident, TimePoint now, std::vector<Json>& output);
+  void check_reflections(const IncidentView& incident, TimePoint now, std::vector<Json>& output);
   void check_lease(const wire::LeaseStatus& lease, TimePoint now, std::vector<Json>& output);
 
   WallTime start_time_;

@@ -54,28 +54,6 @@ std::string_view get_request_state(const IncidentView& incident, const Reflectio
   return is_in_force ? "limited" : "unlimited";
 }
 
-Json convert_request_entry(const IncidentView& incident, const ReflectionEntry& entry) {
-  Json json = convert_request_link(entry);
-  const RequestLease* lease = find_request_lease(incident, entry);
-  const bool has_risk = entry.risk() != wire::REQUEST_RISK_NONE;
-  json["match"] = convert_wire_filter(entry.rule()).at("match");
-  json["peak_pps"] = entry.peak_pps();
-  json["forgery_proven"] = entry.is_forgery_proven();
-  json["risk"] = has_risk ? Json(get_risk_name(entry.risk())) : Json();
-  json["explanation"] = has_risk ? explain_risk(entry.risk())
-                                 : "No probe on the victim's way out has seen these requests.";
-  json["state"] = get_request_state(incident, entry, lease);
-  json["limit"] = lease != nullptr ? convert_lease(lease->status()) : Json();
-  json["command"] = nullptr;
-  if (json["state"] == "proposed" &&
-      incident.findings.requester_mode() != wire::REQUESTER_MODE_OBSERVE) {
-    json["command"] = fmt::format(
-        "bifrost limit order {} {} {} --requests{}", incident.id, entry.asn(), entry.link(),
-        entry.direction() == wire::DIRECTION_OUT ? " --direction out" : "");
-  }
-  return json;
-}
-
 std::string_view explain_reflection(const wire::Reflection& reflection) {
   if (reflection.entries().empty()) {
     if (reflection.round_count() == 0) return "The members are sampling the requests.";
@@ -97,6 +75,28 @@ std::string_view explain_reflection(const wire::Reflection& reflection) {
 }
 
 }  // namespace
+
+Json convert_request_entry(const IncidentView& incident, const ReflectionEntry& entry) {
+  Json json = convert_request_link(entry);
+  const RequestLease* lease = find_request_lease(incident, entry);
+  const bool has_risk = entry.risk() != wire::REQUEST_RISK_NONE;
+  json["match"] = convert_wire_filter(entry.rule()).at("match");
+  json["peak_pps"] = entry.peak_pps();
+  json["forgery_proven"] = entry.is_forgery_proven();
+  json["risk"] = has_risk ? Json(get_risk_name(entry.risk())) : Json();
+  json["explanation"] = has_risk ? explain_risk(entry.risk())
+                                 : "No probe on the victim's way out has seen these requests.";
+  json["state"] = get_request_state(incident, entry, lease);
+  json["limit"] = lease != nullptr ? convert_lease(lease->status()) : Json();
+  json["command"] = nullptr;
+  if (json["state"] == "proposed" &&
+      incident.findings.requester_mode() != wire::REQUESTER_MODE_OBSERVE) {
+    json["command"] = fmt::format(
+        "bifrost limit order {} {} {} --requests{}", incident.id, entry.asn(), entry.link(),
+        entry.direction() == wire::DIRECTION_OUT ? " --direction out" : "");
+  }
+  return json;
+}
 
 Json convert_reflections(const IncidentView& incident, bool includes_details) {
   return convert_all(incident.findings.reflections(), [&](const wire::Reflection& reflection) {

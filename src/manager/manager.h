@@ -88,7 +88,8 @@ class Manager {
   CountPublisher publisher_{environment_.loop, environment_.transport, requester_, probes_,
                             responder_};
   LinkSampler link_sampler_;
-  SourceResponder sources_{get_loop(), probes_, get_transport().get_local_node().asn,
+  SourceResponder sources_{get_loop(), probes_, environment_.roster,
+                           get_transport().get_local_node().asn,
                            [this](Asn requester, const Prefix& source) {
                              return orders_.build_report(requester, source).shares_samples();
                            }};

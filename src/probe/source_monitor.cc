@@ -13,6 +13,7 @@ constexpr Duration kPeerSampleDuration = 1s;
 }  // namespace
 
 Result<> SourceMonitor::watch_filters(std::span<const TrafficFilter> filters, Asn requester) {
+  recorders_.synchronize_inputs();
   close_slice();
   const TimePoint now = loop_.now();
   const size_t new_count = std::ranges::count_if(
@@ -106,7 +107,6 @@ std::vector<SourcePacket> SourceMonitor::list_packets(const TrafficFilter& filte
 std::vector<RetainedSample> SourceMonitor::draw_samples(const TrafficFilter& filter,
                                                         Direction direction, TimePoint start,
                                                         size_t max_count) {
-  recorders_.synchronize_inputs();
   const std::vector<SourcePacket> packets = list_packets(filter, direction, start);
   std::vector<RetainedSample> samples(std::min(max_count, packets.size()));
   for (size_t index = 0; index < samples.size(); ++index)

@@ -25,6 +25,8 @@ class RequestRound : public std::enable_shared_from_this<RequestRound> {
       : environment_(environment), spec_(std::move(spec)), on_outcome_(std::move(on_outcome)) {
     spec_.sampled_members.insert(environment.local_asn);
     spec_.traced_members.insert(environment.local_asn);
+    std::erase_if(spec_.awaited_members,
+                  [&](Asn asn) { return !spec_.sampled_members.contains(asn); });
   }
 
   void request_samples() {
@@ -62,6 +64,7 @@ class RequestRound : public std::enable_shared_from_this<RequestRound> {
     if (!samples.samples.empty() || answer.query().is_sampling_incomplete())
       spec_.traced_members.insert(responder);
     const bool was_ready = is_ready();
+    spec_.awaited_members.erase(responder);
     if (is_local) {
       own_samples_ = std::move(samples);
       outcome_.is_own_sampling_complete = !answer.query().is_sampling_incomplete();
@@ -72,7 +75,9 @@ class RequestRound : public std::enable_shared_from_this<RequestRound> {
       timer_ = loop_.schedule(kSampleCollectionDelay, [this] { start_trace(); });
   }
 
-  bool is_ready() const { return own_samples_ && !remote_samples_.empty(); }
+  bool is_ready() const {
+    return own_samples_ && !remote_samples_.empty() && spec_.awaited_members.empty();
+  }
 
   void handle_sampling_end(std::vector<MemberFailure> failures) {
     sampling_failures_ = std::move(failures);

@@ -18,6 +18,7 @@ struct RequestRoundSpec {
       filters;                    // To be counted. The first is sampled, and contains the rest.
   std::set<Asn> sampled_members;  // Beside the local one.
   std::set<Asn> traced_members;   // Are asked even if they return no sample.
+  std::set<Asn> awaited_members;  // The trace waits for their samples, if they are sampled.
   Duration max_sample_age{};
 };
 

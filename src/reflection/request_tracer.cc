@@ -65,7 +65,8 @@ void RequestTracer::record_limits(const DesiredLimits& limits, TimePoint flood_t
   }
   if (!time && reply_fraction_ >= kMinReplyFraction) time = flood_time;
   if (!time || *time <= reply_time_) return;
-  if (*time - kMinReplyPause > reply_time_ && has_active_limit_) search_delay_ = {};
+  if (*time - kMinReplyPause > reply_time_ && has_active_risk(wire::REQUEST_RISK_NONE))
+    search_delay_ = {};
   reply_time_ = *time;
   schedule_round();
 }
@@ -115,6 +116,12 @@ std::set<Asn> RequestTracer::list_entry_members() const {
   return members;
 }
 
+bool RequestTracer::has_active_risk(wire::RequestRisk risk) const {
+  return std::ranges::any_of(get_entries() | std::views::values, [&](const RequestEntry& entry) {
+    return entry.is_active(loop_.now()) && !entry.is_boundary() && entry.risk == risk;
+  });
+}
+
 // A reflector outside the alliance may get its requests through members that carry no reply.
 std::set<Asn> RequestTracer::select_searched_members() const {
   const auto roster = environment_.roster.get();
@@ -139,7 +146,9 @@ std::optional<TimePoint> RequestTracer::find_search_time(TimePoint now) const {
   if (reply_time_ < now - kLimitHoldTime) return std::nullopt;
   if (search_time_ == TimePoint::min() || has_late_samples_) return now;
   // The incident learns of its flood only with its next round or count.
-  const bool awaits_limit = !has_active_limit_ && search_delay_ < kMinWideSearchDelay;
+  const bool awaits_limit = (!has_active_risk(wire::REQUEST_RISK_NONE) ||
+                             has_active_risk(wire::REQUEST_RISK_COVERAGE_GAP)) &&
+                            search_delay_ < kMinWideSearchDelay;
   if (reply_time_ <= search_time_ && !awaits_limit) return std::nullopt;
   return search_time_ + search_delay_;
 }
@@ -172,6 +181,7 @@ void RequestTracer::start_round() {
                         .priority = wire::PRIORITY_FIRST_ROUND,
                         .filters = entries_.list_counted_filters(now),
                         .traced_members = list_entry_members(),
+                        .awaited_members = late_members_,
                         .max_sample_age = round_sample_duration_};
   if (find_search_time(now).value_or(TimePoint::max()) <= now) {
     // Renewals depend on the other rounds, so overload must not shed those first.
@@ -192,11 +202,15 @@ void RequestTracer::start_round() {
 
 void RequestTracer::handle_outcome(uint64_t round_number, const RequestOutcome& outcome) {
   dependencies_.on_answers(outcome);
-  for (const Asn asn : outcome.late_members)
-    has_late_samples_ |= directed_members_.insert(asn).second;
+  for (const Asn asn : outcome.late_members) {
+    directed_members_.insert(asn);
+    has_late_samples_ |= late_members_.insert(asn).second;
+  }
   for (const UnreachedMember& member : outcome.unreached) {
     // The failures of an earlier search may arrive after the next one has begun.
-    if (member.failure) unreached_[member.asn] = member;
+    if (!member.failure) continue;
+    unreached_[member.asn] = member;
+    if (outcome.is_final) late_members_.erase(member.asn);
   }
   if (round_number == round_count_) {
     std::erase_if(unreached_, [&](const auto& element) {
@@ -211,11 +225,6 @@ void RequestTracer::handle_outcome(uint64_t round_number, const RequestOutcome& 
                              find_exit_risk(environment_, get_owned_prefix(filter_),
                                             dependencies_.settings.is_multihomed),
                              loop_.now()});
-    has_active_limit_ =
-        std::ranges::any_of(get_entries() | std::views::values, [&](const auto& entry) {
-          return entry.is_active(loop_.now()) && !entry.is_boundary() &&
-                 entry.risk == wire::REQUEST_RISK_NONE;
-        });
     record_path();
     if (!outcome.has_pending_query) is_awaiting_round_ = false;
   }

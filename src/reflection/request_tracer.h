@@ -45,6 +45,8 @@ class RequestTracer {
 
  private:
   std::set<Asn> list_entry_members() const;
+  // True if an active entry that can get a rule has `risk`.
+  bool has_active_risk(wire::RequestRisk risk) const;
   std::set<Asn> select_searched_members() const;
   std::optional<TimePoint> find_search_time(TimePoint now) const;
   void schedule_round();
@@ -76,8 +78,8 @@ class RequestTracer {
   Duration round_sample_duration_{};
   TimePoint search_time_ = TimePoint::min();  // Of the latest search's start.
   Duration search_delay_{};
+  std::set<Asn> late_members_;  // Their samples have missed a trace, so later rounds wait for them.
   bool has_late_samples_ = false;
-  bool has_active_limit_ = false;  // An active entry has a rule without a risk.
   std::optional<TimePoint> timer_time_;
   Timer timer_;
   CallbackGuard guard_;

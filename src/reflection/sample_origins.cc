@@ -12,6 +12,8 @@ struct OwnCrossings {
   bool is_from_member = false;
   bool is_from_outside = false;  // On an external link or an IXP port.
   bool leaves_upstream = false;  // On a link other than a customer's.
+  bool is_from_customer = false;
+  bool may_be_in_transit = false;  // An inbound link other than a customer's has a gap.
   bool is_unknown = false;
 
   // The victim may be behind an external link too, but its queries then only leave the member.
@@ -26,6 +28,7 @@ void add_link_crossings(const LinkObservation& link, const WeightedSamples& samp
   for (const uint32_t index : link.matched_samples) {
     OwnCrossings& crossing = crossings[index];
     crossing.has_match = true;
+    crossing.is_from_customer |= is_customer && link.is_inbound();
     if (is_customer) continue;
     if (!link.is_inbound()) {
       crossing.leaves_upstream = true;
@@ -33,7 +36,11 @@ void add_link_crossings(const LinkObservation& link, const WeightedSamples& samp
       (link.is_edge() ? crossing.is_from_outside : crossing.is_from_member) = true;
     }
   }
-  if (link.is_inbound()) return;
+  if (link.is_inbound()) {
+    for (const uint32_t index : link.unknown_samples)
+      crossings[index].may_be_in_transit |= !is_customer;
+    return;
+  }
   for (const uint32_t index : link.unknown_samples) crossings[index].is_unknown = true;
   // A limit on the replies silences the victim's own link.
   if (is_customer) return;
@@ -58,6 +65,8 @@ std::vector<SampleOrigin> classify_samples(const RoundResult& round) {
   for (const LinkObservation& link : member->links) add_link_crossings(link, samples, crossings);
   for (size_t index = 0; index < origins.size(); ++index) {
     if (crossings[index].is_sent()) {
+      // Forged requests that arrived during the gap would pass for the victim's queries.
+      if (crossings[index].may_be_in_transit && !crossings[index].is_from_customer) continue;
       const bool is_own_sample = samples.details[index].flow == FlowLabel::kProven;
       origins[index] = is_own_sample ? SampleOrigin::kOwnQuery : SampleOrigin::kSent;
     } else if (!crossings[index].is_unknown) {

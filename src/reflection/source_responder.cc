@@ -74,8 +74,30 @@ bool SourceResponder::admit_request(const IncomingRequest& request) {
              : budget.lookups.take_tokens(double(sample_count), kSourceLookupsPerSecond, now);
 }
 
-// Every packet in a member has arrived on some link, so the outbound direction adds only those of
-// unprobed links, and the member's own.
+std::vector<std::pair<LinkId, Direction>> SourceResponder::select_links(
+    Asn requester, const Prefix& source) const {
+  const bool is_local = requester == local_asn_;
+  if (!is_local && !shares_samples_(requester, source)) return {};
+  // Real traffic that another owner of `source` has carried must not be disclosed. It never arrives
+  // on a customer link of a third member.
+  const auto roster = roster_.get();
+  const bool is_shared = !is_local && roster->is_shared_destination(requester, source);
+  if (is_shared && roster->may_protect(local_asn_, source)) return {};
+  // Every packet in a member has arrived on some link, so the outbound direction adds only those of
+  // unprobed links, and the member's own.
+  const std::vector<Link>& links = probes_.get_links();
+  const bool samples_outbound =
+      is_local ||
+      (!is_shared && std::ranges::any_of(links, [](const Link& link) { return !link.probe; }));
+  std::vector<std::pair<LinkId, Direction>> selected;
+  for (const Link& link : links) {
+    if (!link.probe || (is_shared && link.kind != wire::LINK_KIND_CUSTOMER)) continue;
+    selected.emplace_back(link.id, wire::DIRECTION_IN);
+    if (samples_outbound) selected.emplace_back(link.id, wire::DIRECTION_OUT);
+  }
+  return selected;
+}
+
 void SourceResponder::sample_links(const IncomingRequest& request, ReplyFunction reply) {
   const wire::Query& query = request.request->query();
   const bool is_local = request.origin == local_asn_;
@@ -88,15 +110,9 @@ void SourceResponder::sample_links(const IncomingRequest& request, ReplyFunction
   message.set_max_count(
       std::min<size_t>(query.max_samples_per_link(),
                        is_local ? kMaxOwnSourceSampleCount : kMaxSharedSourceSampleCount));
-  const std::vector<Link>& links = probes_.get_links();
-  const bool samples_outbound =
-      is_local || std::ranges::any_of(links, [](const Link& link) { return !link.probe; });
-  const bool is_permitted = is_local || shares_samples_(request.origin, *from_wire(query.source()));
-  for (const Link& link : links) {
-    if (!link.probe || !is_permitted) continue;
-    sampling->pending_count += samples_outbound ? 2 : 1;
-    sample_link(sampling, link.id, wire::DIRECTION_IN, true);
-    if (samples_outbound) sample_link(sampling, link.id, wire::DIRECTION_OUT, true);
+  for (const auto& [link, direction] : select_links(request.origin, *from_wire(query.source()))) {
+    ++sampling->pending_count;
+    sample_link(sampling, link, direction, true);
   }
   finish_link(*sampling);
 }

@@ -7,6 +7,7 @@
 #include "common/callback_guard.h"
 #include "common/event_loop.h"
 #include "common/token_bucket.h"
+#include "roster/roster.h"
 #include "trace/probe_client.h"
 #include "trace/request_handler.h"
 
@@ -22,10 +23,11 @@ class SourceResponder {
  public:
   using SamplingPolicy = std::function<bool(Asn requester, const Prefix& source)>;
 
-  SourceResponder(EventLoop& loop, ProbeClient& probes, Asn local_asn,
+  SourceResponder(EventLoop& loop, ProbeClient& probes, const RosterHolder& roster, Asn local_asn,
                   SamplingPolicy shares_samples)
       : loop_(loop),
         probes_(probes),
+        roster_(roster),
         local_asn_(local_asn),
         shares_samples_(std::move(shares_samples)) {}
 
@@ -44,6 +46,7 @@ class SourceResponder {
   struct Sampling;
 
   bool admit_request(const IncomingRequest& request);
+  std::vector<std::pair<LinkId, Direction>> select_links(Asn requester, const Prefix& source) const;
   void sample_links(const IncomingRequest& request, ReplyFunction reply);
   void sample_link(const std::shared_ptr<Sampling>& sampling, const LinkId& link,
                    Direction direction, bool may_wait);
@@ -51,6 +54,7 @@ class SourceResponder {
 
   EventLoop& loop_;
   ProbeClient& probes_;
+  const RosterHolder& roster_;
   Asn local_asn_;
   SamplingPolicy shares_samples_;
   std::map<Asn, Budget> budgets_;

@@ -31,7 +31,16 @@ lab::GeneratorOptions draw_options(uint64_t seed, Random& random) {
       .fault_count = 1 + static_cast<int>(random.draw_index(10))};
 }
 
+lab::Json generate_reflection_schedule(uint64_t seed) {
+  Random random(Random{seed}());
+  lab::GeneratorOptions options = draw_options(seed, random);
+  options.has_reflections = true;
+  options.probe_count = 6 * options.network_count;
+  return lab::generate_scenario(options).value();
+}
+
 lab::Json generate_short_schedule(uint64_t seed, ScheduleFamily family) {
+  if (family == ScheduleFamily::kReflections) return generate_reflection_schedule(seed);
   if (family >= ScheduleFamily::kClients) return generate_mixed_schedule(seed, family);
   if (family == ScheduleFamily::kEarly) return generate_early_schedule(seed);
   if (family == ScheduleFamily::kVaried) return generate_varied_schedule(seed);

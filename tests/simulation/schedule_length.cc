@@ -40,7 +40,8 @@ void extend_schedule(lab::Json& scenario, lab::Random& random) {
   }
   duration_s = std::max(duration_s, original.duration_s);
   scenario["duration_s"] = duration_s;
-  for (size_t index = 0; index < original.flows.size(); ++index) {
+  // The parser appends the flows of a reflection's replies.
+  for (size_t index = 0; index < scenario["flows"].size(); ++index) {
     const lab::FlowSpec& flow = original.flows[index];
     if (flow.stop_s < original.duration_s - (flow.is_attack ? kFinalSeconds : 0)) continue;
     scenario["flows"][index]["stop_s"] =

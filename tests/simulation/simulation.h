@@ -22,12 +22,14 @@ enum class ScheduleFamily {
   kDegraded,
   kLong,
   kOverrides,
+  kReflections,  // Not a mixed schedule: reflection attacks under the default family's faults.
 };
 
 // Indexed by ScheduleFamily.
-inline constexpr std::array<std::string_view, 14> kScheduleFamilyNames = {
-    "default", "focused",    "early",   "varied",   "irregular", "restart", "clients",
-    "floods",  "visibility", "backlog", "operator", "degraded",  "long",    "overrides"};
+inline constexpr std::array<std::string_view, 15> kScheduleFamilyNames = {
+    "default",  "focused",  "early",  "varied",     "irregular",
+    "restart",  "clients",  "floods", "visibility", "backlog",
+    "operator", "degraded", "long",   "overrides",  "reflections"};
 
 Result<ScheduleFamily> parse_schedule_family(std::string_view text);
 

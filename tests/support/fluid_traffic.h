@@ -12,10 +12,12 @@ namespace bifrost::lab {
 class FluidTraffic {
  public:
   explicit FluidTraffic(const GroundTruth& truth) : truth_(truth) {
-    for (const RuleInterval& rule : truth.get_rules()) {
+    const auto add_rule = [&](const RuleInterval& rule) {
       Selection parts = select_counted(truth.get_traffic().select_packets(rule.filter, rule.side));
       if (!parts.empty()) rules_.emplace_back(&rule, std::move(parts));
-    }
+    };
+    std::ranges::for_each(truth.get_rules(), add_rule);
+    std::ranges::for_each(truth.get_source_rules(), add_rule);
     // Upstream rules come first.
     std::ranges::stable_sort(rules_, {},
                              [](const auto& rule) { return rule.second[0].side_index; });

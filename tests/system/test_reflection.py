@@ -60,7 +60,7 @@ def test_each_service_is_limited_at_its_spoofer_despite_faults(run_lab: LabFacto
     assert list_source_rules(lab, "remove") == []
 
 
-@pytest.mark.parametrize("risk", ["shared_link", "unprobed_exit", "coverage_gap"])
+@pytest.mark.parametrize("risk", ["shared_link", "unprobed_exit", "multihomed", "coverage_gap"])
 def test_rule_that_could_drop_real_queries_needs_approval(start_lab: LabFactory, risk: str) -> None:
     scenario = make_reflection("dns")
     if risk == "shared_link":
@@ -71,6 +71,9 @@ def test_rule_that_could_drop_real_queries_needs_approval(start_lab: LabFactory,
         scenario["links"].append(transit)
     elif risk == "unprobed_exit":
         find_link_end(scenario, VICTIM_ASN, QUERY_PATH[1])["probe"] = False
+    elif risk == "multihomed":
+        scenario["networks"][2]["prefixes"] = scenario["networks"][0]["prefixes"]
+        scenario["networks"][3]["policy"] = {"shared_prefix_mode": "automatic"}
     else:
         scenario["faults"] = [{"action": "kill", "target": f"probe:a-b@{VICTIM_ASN}", "at_s": 1}]
     lab = start_lab(scenario)

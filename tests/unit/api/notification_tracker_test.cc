@@ -48,6 +48,23 @@ TEST_F(NotificationTrackerTest, NeedsOnlyRecentClosesAndOnlyUntilTheyAreReported
     EXPECT_THAT(tracker_.select_unreported_closes({&recent, &old}), testing::IsEmpty());
 }
 
+TEST_F(NotificationTrackerTest, ReportsProposedRuleOnRequestsOnce) {
+  incidents_ = {{.id = "i"}};
+  wire::Reflection& reflection = *incidents_[0].findings.add_reflections();
+  *reflection.mutable_filter() = to_wire(make_source_filter(*parse_prefix("198.18.0.1"), 123));
+  for (const auto action : {wire::Reflection::ACTION_PROPOSED, wire::Reflection::ACTION_ORDERED}) {
+    wire::Reflection::Entry& entry = *reflection.add_entries();
+    entry.set_asn(reflection.entries_size());
+    entry.set_link("edge");
+    *entry.mutable_rule() = reflection.filter();
+    entry.set_action(action);
+  }
+  std::vector<std::string> ids;
+  for (int index = 0; index < 6; ++index) std::ranges::copy(poll_ids(), std::back_inserter(ids));
+  EXPECT_THAT(ids,
+              testing::ElementsAre("incident_opened/i", "request_limit_proposed/i/1/edge/in/123"));
+}
+
 TEST_F(NotificationTrackerTest, OmitsDuplicateThatIsMergedAtOnce) {
   incidents_ = {{.id = "duplicate"}};
   EXPECT_THAT(poll_ids(), testing::IsEmpty());

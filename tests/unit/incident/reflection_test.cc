@@ -180,6 +180,16 @@ TEST_F(ReflectionTest, LimitsRequestsThatCrossTheVictimsMember) {
   EXPECT_EQ(queries.dropped_count, 0);
 }
 
+TEST_F(ReflectionTest, RequestsInTransitAreNoOwnQueriesWhileTheInboundProbeIsDown) {
+  add_queries({"a-victim", "a-edge"});
+  start_alliance();
+  add_forged_requests({"d-edge", "a-d", "a-b", "b-edge"}, 10'000);
+  alert_victim();
+  run_for(1s);
+  kill_probe("a-d@a");
+  expect_request_links_throughout({"d-edge"}, 15s);
+}
+
 TEST_F(ReflectionTest, LimitsTheExitOfAMemberWhoseEntryIsUnprobed) {
   unprobed_ends_ = {"c-edge@c"};
   start_alliance();
@@ -331,10 +341,13 @@ TEST_F(ReflectionTest, GapProvesNothingUntilItEnds) {
   EXPECT_EQ(queries.dropped_count, 0);
 }
 
-TEST_F(ReflectionTest, PrefixOfTwoMembersProvesNothing) {
+TEST_F(ReflectionTest, PrefixOfTwoMembersIsNotSampledOnExternalLinks) {
   prefixes_of_d_ = {"198.18.0.0/20"};
   start_alliance();
-  expect_no_automatic_limit(wire::REQUEST_RISK_MULTIHOMED);
+  add_forged_requests();
+  alert_victim();
+  expect_request_links_throughout({}, 12s);
+  EXPECT_THAT(get_reflection().entries(), IsEmpty());
 }
 
 TEST_F(ReflectionTest, DeclaredMultihomingProvesNothing) {

@@ -104,6 +104,23 @@ class TraceServiceTest : public testing::Test {
   std::vector<ErrorCode> errors_;
 };
 
+TEST_F(TraceServiceTest, TracesBySourceOnlyWithinAnOwnPrefix) {
+  for (const char* source : {"10.1.0.1", "10.2.0.1"}) {
+    const std::string frame =
+        build_frame({.source = *parse_address(source), .destination = *parse_address("192.0.2.1")});
+    append_pcap_record(capture_, to_byte_span(frame), loop_.wall_now());
+  }
+  start_trace({.source = *parse_prefix("10.2.0.0/16")});
+  loop_.run_for(1ms);
+  EXPECT_THAT(errors_, testing::ElementsAre(ErrorCode::kForbidden));
+  start_trace({.source = *parse_prefix("10.1.0.0/24")});
+  loop_.run_for(1ms);
+  ASSERT_EQ(requester_.calls.size(), 1);
+  EXPECT_EQ(requester_.calls[0].samples.ages_ms_size(), 1);
+  requester_.complete_calls();
+  EXPECT_EQ(results_.at(0)["skipped"].dump(), R"([{"index":1,"reason":"foreign_source"}])");
+}
+
 // The HTTP server admits an upload by its size, and cannot refuse the response.
 TEST_F(TraceServiceTest, UnsentResponseHoldsLessMemoryThanItsUpload) {
   for (int index = 0; index < 4000; ++index) add_packet("10.1.0.1");
