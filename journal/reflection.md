@@ -22,6 +22,9 @@ pays one pass over each round's samples, and has no timer or message more.
 every member would cost as much as before pruning existed. So sampling, which is a counter and no digest search, finds the members
 that carry the requests, and only those and their upstream neighbors get lookups.
 
+**A large alliance is never searched as a whole.** The first version asked every member once the directed search had found nothing.
+With 1,000 members and 111 DNS floods without requests, those broadcasts ran 19 to 34 times a second and overloaded the managers.
+
 **Source watches are separate in the probe.** A destination watch freezes the learning of ceilings for its prefix. With a /0
 destination, any member could have frozen all of them.
 

@@ -302,6 +302,7 @@ class ProgressChecker {
     if (!overlaps_interval(due_times_.due, -kNever, end_s) ||
         flood_count < kMinEntryShare * incident_.flood_counts.sum_counts(held_s, end_s) ||
         offered_counts_.find_peak(held_s, end_s) <= rule.updates.back().rate_pps ||
+        flood_count < kMinEntryPacketCount ||
         overlaps_interval(revoked_times_, rule.begin_s, end_s) ||
         allowance_.is_tolerated(held_s, end_s)) {
       return true;

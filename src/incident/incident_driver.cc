@@ -46,6 +46,9 @@ IncidentDriver::IncidentDriver(const DriverEnvironment& environment, IncidentSet
   for (const Link& link : environment.probes.get_links())
     has_probes_ |= link.probe || link.is_sampled;
   lease_controller_.set_renewal_batcher(environment.renewal_batcher);
+  reflections_.set_overload_check([this] {
+    return rounds_.get_pacer().is_congested() || callbacks_.has_pending_first_round();
+  });
   update_settings(std::move(settings));
   schedule_step(loop_.now());
 }

@@ -65,6 +65,7 @@ RequestTracer* ReflectionController::add_tracer(uint16_t port) {
                                            .settings = settings_,
                                            .leases = get_lease_controller().get_lease_set(),
                                            .is_suspended = callbacks_.is_suspended,
+                                           .is_overloaded = is_overloaded_,
                                            .on_answers =
                                                [this](const RequestOutcome& outcome) {
                                                  for (const auto& [asn, report] : outcome.reports)

@@ -25,6 +25,10 @@ class ReflectionController {
                        Callbacks callbacks)
       : environment_(environment), settings_(settings), callbacks_(std::move(callbacks)) {}
 
+  // No search for requests starts while `is_overloaded` returns true. Call before any other method.
+  void set_overload_check(std::function<bool()> is_overloaded) {
+    is_overloaded_ = std::move(is_overloaded);
+  }
   void apply_settings();
   void inherit_findings(const wire::IncidentFindings& findings, TimePoint report_time);
   // `samples` are labelled packets toward the victim.
@@ -50,6 +54,7 @@ class ReflectionController {
   EventLoop& loop_ = environment_.loop;
   const IncidentSettings& settings_;
   const Callbacks callbacks_;
+  std::function<bool()> is_overloaded_;
   std::unique_ptr<LeaseController> leases_;    // Null until it is needed.
   std::map<uint16_t, RequestTracer> tracers_;  // By port.
   std::map<LimitKey, std::pair<wire::Reflection::Action, wire::RequestRisk>> logged_states_;

@@ -50,16 +50,18 @@ std::optional<Confirmation> confirm_requests(const LinkConfirmer& confirmer,
 }
 
 // Returns the requests of each common length that go to the reflectors, or nothing if those are too
-// few of `requests`.
-std::vector<Requests> group_by_length(const Requests& requests, const ReflectorSet& reflectors) {
+// few of `requests`. Those of `known_lengths` are known to go there.
+std::vector<Requests> group_by_length(const Requests& requests, const ReflectorSet& reflectors,
+                                      const std::set<uint16_t>& known_lengths) {
   std::map<uint16_t, Requests> by_length;
   for (const EnteredRequest& request : requests)
     by_length[get_request_length(request)].push_back(request);
   std::vector<Requests> groups;
   double covered_fraction = 0;
-  for (Requests& group : by_length | std::views::values) {
+  for (auto& [length, group] : by_length) {
     const double fraction = double(group.size()) / double(requests.size());
-    if (fraction < kMinLengthFraction || !targets_reflectors(group, reflectors)) continue;
+    if (fraction < kMinLengthFraction) continue;
+    if (!known_lengths.contains(length) && !targets_reflectors(group, reflectors)) continue;
     covered_fraction += fraction;
     groups.push_back(std::move(group));
   }
@@ -174,7 +176,13 @@ std::map<LimitKey, wire::RequestRisk> RequestEntries::confirm_entries(
     requests = link_requests.requests;
     is_sent_by_member |= 2 * std::ranges::count_if(requests, is_sent) > std::ssize(requests);
   }
-  std::vector<Requests> groups = group_by_length(requests, context.reflectors);
+  // After a takeover, the limits leave too few replies to learn the reflectors again.
+  std::set<uint16_t> known_lengths;
+  for (const auto& [key, entry] : find_link_entries(entries_, link)) {
+    if (key.rule.upper_layer_length && entry.is_active(context.now))
+      known_lengths.insert(*key.rule.upper_layer_length);
+  }
+  std::vector<Requests> groups = group_by_length(requests, context.reflectors, known_lengths);
   const bool is_regular = !groups.empty();
   if (!is_regular && targets_reflectors(requests, context.reflectors)) groups = {requests};
   if (!groups.empty() && find_rule_crossings(link, context).is_crossed)

@@ -56,6 +56,7 @@ class RequestRound : public std::enable_shared_from_this<RequestRound> {
                             {spec_.incident_id, spec_.filters.front(), {}, spec_.max_sample_age},
                             is_local ? kMaxOwnSourceSampleCount : kMaxSharedSourceSampleCount,
                             start_time_, loop_.now());
+    outcome_.has_remote_samples |= !is_local && !samples.samples.empty();
     if (result_) {
       if (!samples.samples.empty()) outcome_.late_members.insert(responder);
       return;

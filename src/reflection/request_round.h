@@ -30,6 +30,7 @@ struct RequestOutcome {
   std::map<Asn, wire::EnforcementReport> reports;  // Of the answers since the previous outcome.
   std::vector<UnreachedMember> unreached;
   std::set<Asn> late_members;  // They returned samples after the trace had begun.
+  bool has_remote_samples = false;
   bool is_own_sampling_complete = false;
   bool has_pending_query = false;  // The first outcome of a query further upstream is due.
   bool is_final = false;

@@ -15,11 +15,16 @@ namespace {
 constexpr Duration kCheckInterval = 5s;
 // Between the starts of two searches.
 constexpr Duration kMinSearchDelay = 250ms;
+constexpr Duration kMinEmptySearchDelay = 2s;  // While no member has returned a sample.
 constexpr Duration kMaxSearchDelay = 30s;
 // Replies that resume after this long are searched for without the backoff.
 constexpr Duration kMinReplyPause = 3s;
-// In a large alliance, a search that has found entries reaches all members only from this delay.
-constexpr Duration kMinWideSearchDelay = 4s;
+// Up to this delay, a search that has not led to a limit is repeated without a new sign of replies.
+constexpr Duration kMaxRepeatDelay = 4s;
+// In an alliance that is large enough for surveys.
+constexpr size_t kMaxSearchedMemberCount = 32;
+// Between the attempts of a search that must wait for the incidents' own rounds.
+constexpr Duration kPostponedSearchDelay = 200ms;
 // Replies without a limit of their own take the incident's flood time if they are this much of it.
 constexpr double kMinReplyFraction = 0.05;
 constexpr size_t kReplyInputCount = 32;
@@ -122,23 +127,26 @@ bool RequestTracer::has_active_risk(wire::RequestRisk risk) const {
   });
 }
 
-// A reflector outside the alliance may get its requests through members that carry no reply.
+// A reflector outside the alliance may get its requests through members that carry no reply. Only a
+// small alliance can afford to ask them, because no survey can exclude a member for a source.
 std::set<Asn> RequestTracer::select_searched_members() const {
   const auto roster = environment_.roster.get();
-  const bool is_wide = roster->get_members().size() < kMinSurveyMemberCount ||
-                       search_delay_ >= kMinWideSearchDelay ||
-                       (search_delay_ == kMinSearchDelay && list_entry_members().empty());
-  std::set<Asn> members;
+  const bool is_small = roster->get_members().size() < kMinSurveyMemberCount;
+  std::vector<Asn> members;
   for (const Member& member : roster->get_members()) {
     const auto is_own_reflector = [&](const DigestInput& input) {
       return member.may_protect(input.get_source());
     };
-    if (is_wide || directed_members_.contains(member.asn) ||
+    if (is_small || directed_members_.contains(member.asn) ||
         std::ranges::any_of(reply_inputs_, is_own_reflector)) {
-      members.insert(member.asn);
+      members.push_back(member.asn);
     }
   }
-  return members;
+  if (!is_small && members.size() > kMaxSearchedMemberCount) {
+    std::ranges::rotate(members, members.begin() + loop_.generate_random() % members.size());
+    members.resize(kMaxSearchedMemberCount);
+  }
+  return {members.begin(), members.end()};
 }
 
 // The requests of replies that have ended cannot be sampled any more.
@@ -146,19 +154,26 @@ std::optional<TimePoint> RequestTracer::find_search_time(TimePoint now) const {
   if (reply_time_ < now - kLimitHoldTime) return std::nullopt;
   if (search_time_ == TimePoint::min() || has_late_samples_) return now;
   // The incident learns of its flood only with its next round or count.
-  const bool awaits_limit = (!has_active_risk(wire::REQUEST_RISK_NONE) ||
-                             has_active_risk(wire::REQUEST_RISK_COVERAGE_GAP)) &&
-                            search_delay_ < kMinWideSearchDelay;
+  const bool awaits_limit =
+      !has_active_risk(wire::REQUEST_RISK_NONE) && search_delay_ < kMaxRepeatDelay;
   if (reply_time_ <= search_time_ && !awaits_limit) return std::nullopt;
   return search_time_ + search_delay_;
+}
+
+std::optional<TimePoint> RequestTracer::find_check_time() const {
+  if (list_entry_members().empty()) return std::nullopt;
+  // Most gaps are short, and a single possibly false match causes one too.
+  return round_time_ + (has_active_risk(wire::REQUEST_RISK_COVERAGE_GAP)
+                            ? std::max(gap_check_delay_, kMinSearchDelay)
+                            : kCheckInterval);
 }
 
 void RequestTracer::schedule_round() {
   if (is_awaiting_round_) return;
   const TimePoint now = loop_.now();
   std::optional<TimePoint> time = find_search_time(now);
-  if (!list_entry_members().empty())
-    time = std::min(time.value_or(TimePoint::max()), round_time_ + kCheckInterval);
+  if (const std::optional<TimePoint> check_time = find_check_time())
+    time = std::min(time.value_or(TimePoint::max()), *check_time);
   if (time) time = std::max(*time, now);
   if (std::exchange(timer_time_, time) == time) return;
   timer_ = time ? loop_.schedule(*time - now, [this] { start_round(); }) : Timer();
@@ -170,25 +185,36 @@ void RequestTracer::start_round() {
     timer_ = loop_.schedule(kMinSearchDelay, [this] { start_round(); });
     return;
   }
+  const TimePoint now = loop_.now();
+  const bool is_search =
+      find_search_time(now).value_or(TimePoint::max()) <= now && !dependencies_.is_overloaded();
+  const std::optional<TimePoint> check_time = find_check_time();
+  if (!is_search && check_time.value_or(TimePoint::max()) > now) {
+    if (!check_time && !find_search_time(now)) return;
+    timer_time_ = now + kPostponedSearchDelay;
+    timer_ = loop_.schedule(kPostponedSearchDelay, [this] { start_round(); });
+    return;
+  }
   static auto& counter = get_counter("reflection_rounds_total",
                                      "Rounds that sampled and traced a reflection's requests.");
   counter.Increment();
-  const TimePoint now = loop_.now();
   const bool is_new = round_time_ < now - kEvidenceWindow;
   round_sample_duration_ = is_new ? kMinSourceSamplingTime : now - round_time_;
   round_time_ = now;
+  gap_check_delay_ = has_active_risk(wire::REQUEST_RISK_COVERAGE_GAP)
+                         ? std::clamp(2 * gap_check_delay_, kMinSearchDelay, kCheckInterval)
+                         : 0s;
   RequestRoundSpec spec{.incident_id = dependencies_.settings.id,
-                        .priority = wire::PRIORITY_FIRST_ROUND,
                         .filters = entries_.list_counted_filters(now),
                         .traced_members = list_entry_members(),
                         .awaited_members = late_members_,
                         .max_sample_age = round_sample_duration_};
-  if (find_search_time(now).value_or(TimePoint::max()) <= now) {
-    // Renewals depend on the other rounds, so overload must not shed those first.
-    if (search_delay_ >= kMinWideSearchDelay) spec.priority = wire::PRIORITY_LATER_ROUND;
+  if (is_search) {
     spec.sampled_members = select_searched_members();
     search_time_ = now;
-    search_delay_ = std::clamp(2 * search_delay_, kMinSearchDelay, kMaxSearchDelay);
+    // Most floods from a service's port show no request at any member.
+    const int factor = has_remote_samples_ ? 2 : 8;
+    search_delay_ = std::clamp(factor * search_delay_, kMinSearchDelay, kMaxSearchDelay);
     has_late_samples_ = false;
   }
   spec.sampled_members.insert(spec.traced_members.begin(), spec.traced_members.end());
@@ -218,6 +244,8 @@ void RequestTracer::handle_outcome(uint64_t round_number, const RequestOutcome& 
              (outcome.is_final && round_members_.contains(element.first));
     });
     for (const UnreachedMember& member : outcome.unreached) unreached_[member.asn] = member;
+    has_remote_samples_ |= outcome.has_remote_samples;
+    if (!has_remote_samples_) search_delay_ = std::max(search_delay_, kMinEmptySearchDelay);
     if (outcome.result->get_sample_count() > 0) window_.add_round(outcome.result);
     window_.remove_rounds_before(loop_.now() - kEvidenceWindow);
     queries_.record_outcome(outcome, round_sample_duration_);

@@ -22,6 +22,7 @@ class RequestTracer {
     const IncidentSettings& settings;
     const LeaseSet& leases;
     std::function<bool()> is_suspended;
+    std::function<bool()> is_overloaded;                    // Postpones a search, but not a check.
     std::function<void(const RequestOutcome&)> on_answers;  // Runs before the entries change.
     std::function<void()> on_change;
   };
@@ -49,6 +50,7 @@ class RequestTracer {
   bool has_active_risk(wire::RequestRisk risk) const;
   std::set<Asn> select_searched_members() const;
   std::optional<TimePoint> find_search_time(TimePoint now) const;
+  std::optional<TimePoint> find_check_time() const;
   void schedule_round();
   void start_round();
   void handle_outcome(uint64_t round_number, const RequestOutcome& outcome);
@@ -78,8 +80,10 @@ class RequestTracer {
   Duration round_sample_duration_{};
   TimePoint search_time_ = TimePoint::min();  // Of the latest search's start.
   Duration search_delay_{};
+  Duration gap_check_delay_{};  // Between the checks while an entry has the risk of a gap.
   std::set<Asn> late_members_;  // Their samples have missed a trace, so later rounds wait for them.
   bool has_late_samples_ = false;
+  bool has_remote_samples_ = false;  // In any round so far.
   std::optional<TimePoint> timer_time_;
   Timer timer_;
   CallbackGuard guard_;

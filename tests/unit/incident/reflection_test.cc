@@ -218,6 +218,7 @@ TEST_F(ReflectionTest, FollowsTheMatchesUpstreamInALargeAlliance) {
   alert_victim();
   run_for(8s);
   EXPECT_THAT(get_request_links(), ElementsAre("c-edge"));
+  EXPECT_THAT(get_reflection().unreached(), IsEmpty()) << "an offline member was asked";
 }
 
 TEST_F(ReflectionTest, ReportsRequestsThatNeverCrossTheAlliance) {
@@ -228,7 +229,7 @@ TEST_F(ReflectionTest, ReportsRequestsThatNeverCrossTheAlliance) {
   run_for(120s);
   EXPECT_THAT(get_reflection().entries(), IsEmpty());
   EXPECT_GT(get_reflection().round_count(), 0);
-  EXPECT_LE(get_reflection().round_count(), 11);
+  EXPECT_LE(get_reflection().round_count(), 6);
 }
 
 TEST_F(ReflectionTest, NamesABoundaryAtASilentMemberUntilItReturns) {
