@@ -135,11 +135,12 @@ static __always_inline bool copy_frame(struct xdp_md* context, struct XdpRingSta
   __u8* record = reserve_record(state, cpu, kXdpMaxSnapshotLength + kXdpLineSize);
   __u64 length = bpf_xdp_get_buff_len(context);
   if (length > max_length) length = max_length;
+  // The verifier of Linux 6.1 loses the bounds if the compiler combines these two tests.
   barrier_var(length);
-  if (!record || length < 1 || length > kXdpMaxSnapshotLength ||
-      bpf_xdp_load_bytes(context, 0, record + kXdpRecordHeaderSize, length) != 0) {
-    return false;
-  }
+  if (!record || length > kXdpMaxSnapshotLength) return false;
+  barrier_var(length);
+  if (length < ETH_HLEN) return false;
+  if (bpf_xdp_load_bytes(context, 0, record + kXdpRecordHeaderSize, length) != 0) return false;
   commit_record(state, record, length);
   return true;
 }
