@@ -36,11 +36,14 @@ struct SliceSum {
   double get_arrival_seconds() const {
     return to_seconds(compute_arrival_time(duration, backlog, end_lag));
   }
+  // A starved reader may need several seconds for one second's packets.
+  bool spans_second() const {
+    return std::min(duration, duration + backlog - end_lag) >= kMinSecondDuration;
+  }
   // A shorter time has no more packets than the second that contains it.
   double get_min_peak_pps() const {
     return compute_min_count(count.packet_count, variance) /
-           (duration < kMinSecondDuration ? std::max(get_arrival_seconds(), 1.0)
-                                          : get_arrival_seconds());
+           (spans_second() ? get_arrival_seconds() : std::max(get_arrival_seconds(), 1.0));
   }
 };
 
@@ -85,7 +88,7 @@ void FilterRate::add_slice(CountedSlice slice) {
   for (const CountedSlice& earlier : std::views::reverse(slices_)) {
     sum.add_earlier_slice(earlier);
     pps = std::max(pps, sum.get_min_peak_pps());
-    if (sum.duration >= kMinSecondDuration) break;
+    if (sum.spans_second()) break;
   }
   std::erase_if(peaks_, [&](const Peak& peak) {
     return peak.pps <= pps || peak.end <= slice.end - kRetentionWindow;
@@ -99,7 +102,7 @@ void FilterRate::fill_report(TimePoint reference_time, wire::RateReport& report)
   TrafficCount total;
   for (const CountedSlice& slice : std::views::reverse(slices_)) {
     if (slice.is_exact) watched.add_earlier_slice(slice);
-    if (second.duration < kMinSecondDuration) second.add_earlier_slice(slice);
+    if (!second.spans_second()) second.add_earlier_slice(slice);
     // An estimated slice has the TTLs of single packets.
     if (slice.is_exact || !second.is_exact || total.packet_count == 0) total += slice.count;
   }

@@ -25,9 +25,10 @@ struct RateSlice {
 };
 
 // Returns the time in which the packets of consecutive slices arrived, given the first one's
-// `backlog` and the last one's `end_lag`. The lags are too coarse to shorten it by more than half.
+// `backlog` and the last one's `end_lag`. The lags are too coarse to shorten it below half a
+// second.
 inline Duration compute_arrival_time(Duration duration, Duration backlog, Duration end_lag) {
-  return std::max(duration + backlog - end_lag, duration / 2);
+  return std::max(duration + backlog - end_lag, std::min<Duration>(duration, 1s) / 2);
 }
 
 class RateTable {

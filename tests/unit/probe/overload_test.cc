@@ -185,6 +185,14 @@ TEST_P(OverloadTest, LostAcksDoNotFailTheClients) {
   EXPECT_LE(outcomes.client_incomplete_count, 0.2 * outcomes.client_complete_count + 1);
 }
 
+TEST_P(OverloadTest, RateOutlastsASecondWithoutAnyRead) {
+  run_reader(2s);
+  request_samples(1s);
+  run_reader(3s);
+  loop_.run_for(1s);
+  EXPECT_NEAR(request_samples(1s).rates().offered_pps() / (kFloodPps + kClientPps), 1, 0.1);
+}
+
 TEST_P(OverloadTest, RatesIncludeTheSkippedPackets) {
   run_reader(2s);
   request_samples(1s);  // Starts a watch.
