@@ -21,6 +21,10 @@ filter's rate was 11% off. Scaling once at the slice's end gives a flood's lost 
 A gap in a tunnel's sequence numbers counts only if the loss is sustained, and if the kernel has not counted the same frames. A single
 jump may be an outage or a restarted counter.
 
+A starved reader's rates were still off by 19 to 99%. A slice's count, its lost packets and its lag came from different moments: losses were reported only after up to
+20 ms of reading, the lag had the resolution of the thread's pauses, and an overflow moved it to zero while the ring was full. A drain now ends at its first skip, the lag is interpolated
+between marks, and an overflow counts when the reader reaches it. With drains of up to 1 ms instead, a reader that paused for 250 ms was still 31 to 48% off in `OverloadTest`.
+
 ## Handshakes
 
 With a lost fraction L, a client's handshake looks incomplete with the probability L. Only the fraction 0.1 (1 - L) / L of the missing ACKs
@@ -30,3 +34,21 @@ correspondingly more SYNs to be shown by its handshakes.
 Adjacent gaps merge into one with the largest fraction. With each drain's own fraction, one drain that skipped nearly everything made the whole
 overload look total: the entry's share fell to 0.35 instead of 0.75, and an overloaded victim's entries took 4 s or more at a factor of 1.6.
 A gap therefore has the mean fraction of the last second.
+
+### A flood that looked legitimate
+
+An overloaded probe at the victim often left a SYN flood unlimited. A debug log showed 86 completed handshakes, all from before the flood, and no failed one among 5,000 samples.
+
+| Cause | Fix |
+|---|---|
+| The thinning used the gap's fraction, which merging makes the worst of the whole overload | The loss is counted from each SYN until its ACK is due |
+| A paused reader delivers no segments, which counted as a stalled mirror and so as a total gap | Silence is measured in arrival time |
+| A block of 256 KiB took a starved thread several pauses, so the lag exceeded 1 s, another total gap | Blocks of 64 KiB |
+| Handshakes from before the overload were all kept, and those during it only in part | The sample is uniform over both |
+| Thinned failures can show a flood but not its absence, yet the verdict was `legitimate` | Above the ceiling it is `undecided` |
+
+Shedding by flow would keep handshakes whole, and was not built. In the probe it needs each frame parsed, which is most of the cost that it should shed. In the kernel's filter it cannot
+read tunnels, and a flood of one flow would be kept or lost entirely.
+
+The thinning assumes that an ACK is lost independently of its SYN. Clients so close that both are in one block lose none, so at a factor of 10 a flood must be 25 times those clients
+instead of 1.4 times.

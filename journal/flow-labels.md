@@ -54,11 +54,30 @@ SYNs to services that answer, and it serves split routes, uploads and other memb
 
 The first version was measured earlier, when 3ceab89 gave about 3% less. In one further series, two runs of the first two cases gave 38 to 40.
 
-`hosting_2m` is the worst case: half of its packets come from own hosts, and each of those begins a flow.
+`hosting_2m` is the worst case: half of its packets come from own hosts, on 100,000 flows.
 
 - I expected the table to be the cost. It was the search for ICMP errors: one scalar test per packet took 1.9 ns. The vector parser now
   tests eight or sixteen protocols at once. A group with ICMP parses its errors twice.
 - Boost's flat map cannot prefetch. An own table at first gained little, because GCC removed the calls of functions that only prefetch.
+
+A later profile put 46% of `hosting_2m` in the table, mostly in mispredicted branches. `FlowTable::add_packets` alone on that traffic, in ns per packet of the link, as the best
+of two or three runs on a loaded Zen 5. Each row includes the ones above it:
+
+| Change | ns |
+|---|---|
+| Before | 22 to 29 |
+| A search of the own prefixes without branches | 13.5 |
+| Four whole keys per cache line, compared without branches | 21.5: a loss, from the added instructions |
+| Huge pages | 20 |
+| A loop of its own for established segments | 11.2 |
+| 16-bit tags compared in one word, and the prefix search in vectors | 7.4 |
+
+The case then reached 28 Mpps where it had 16 to 23, but 3ceab89 has 53 to 71 on that machine. What remains is about 15 ns for each sent packet: five dependent multiplications for the key and its hash,
+and one line of a 4 MiB table. Vector keys would save perhaps a fifth. Reaching 3ceab89 needs a table that skips most packets, which leaves their flows unproven.
+
+**ACK floods** were reported to cost many times what SYN floods do. `victim_acks_45m` does not show that: 54 to 56 Mpps against 51 to 53. Neither do IPv6, a single flow or 4 Mpps. The one path that I
+found to favor SYNs is a flood that forges the member's own sources, since the table takes four times as many ACKs a second as SYNs. That was not measured before these changes. Now a
+packet beyond its budget gets no key, and such floods reach 52 Mpps with ACKs and 47 with SYNs, or 34 and 37 at 4 Mpps (one run).
 
 `bifrost-bench probe` at 2 Mpps without own hosts' flows, one run each: 0.59 cores and 124 MiB before, 0.59 and 123 after.
 
