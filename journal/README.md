@@ -84,6 +84,7 @@ Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attem
 
 ## Leases and data planes
 
+- [pushed-counts](pushed-counts.md): Subscriptions in place of polls, and the cost of many incidents at one member.
 - [lease-expiry](lease-expiry.md): Expiry that delays cannot extend.
 - [enforcer-state](enforcer-state.md): Leases as annotations on the rules. *Partly superseded.*
 - [filter-language](filter-language.md): Port sets, exclusions, the filter algebra, and what a back end cannot do.

@@ -4,10 +4,10 @@
 
 **Cause.** The commits were in the WAL, and the exclusive lock kept SQLite from taking a snapshot.
 
-**Fix.** The database has a rollback journal and no permanent lock. The manual's commands use `VACUUM INTO`, and a test
+**Fix.** The database has no permanent lock, and had a rollback journal [for a while](registers.md#one-sync-per-commit). The manual's commands use `VACUUM INTO`, and a test
 runs them as printed.
 
 **Cost.** More syncs per commit.
 
-**Test.** `SqliteStorageTest.DatabaseFileOfOpenStorageHoldsEveryCommit`,
+**Test.** `SqliteStorageTest.BackupOfOpenStorageHoldsEveryCommit`,
 `test_backup_of_running_manager_restores_acknowledged_changes`.

@@ -67,3 +67,14 @@ documented as a lower bound.
 
 The old rules were removed at the start, which left a flood unlimited until its requester's next order. Reading the leases from the old back end would
 need its privileges, and an nftables enforcer has no `CAP_BPF`. So the old rules stay for 5 s. A revocation in that time takes effect up to 5 s late.
+
+## The cost of a close
+
+Each close rewrote up to 16,384 stored closes, and each ended lease 1,024 counters. Both files now have a second file of appended messages, which protobuf
+merges. A table in `registers.sqlite` was rejected, because that file needs no backup and is replaced when corrupt. With 16,000 stored closes, an incident
+from its grant to its close cost the enforcer 23.5, 28.7 and 24.6 ms of CPU time, and now 3.4, 3.3 and 3.2 ms (alternating runs of 20 incidents).
+
+A close also judged every lease again, although every close in the alliance reaches every enforcer. It now judges its incident's leases, and all only
+if an operator has decided on that requester. The search for changed counters still compares each record, without encoding it.
+
+The five registers of a closed incident remain. Their number is bounded, and their pruning is spread over 1,024 changes.

@@ -34,3 +34,19 @@ Identical packets keep matching new buckets, so such an order only creates a lea
 
 The query first gave each group the mean weight of its samples. With identical packets, a clean link matched the flood's
 samples and limited itself. It now carries the lowest weight, and the ingress prefers its own count.
+
+## The ingress's own time
+
+From a query's arrival to the router's confirmation, with 3,750 samples that all match, on a host with a load average of 32. The fastest and the
+median of 16 incidents:
+
+| Step | Fastest | Median |
+|---|---|---|
+| Summaries, if they are too old | 0.1 ms | 0.2 ms |
+| The probe's lookup | 1.9 ms | 5 ms |
+| The decision | 1.5 ms | 2.1 ms |
+| The probe's evidence test | 0.4 ms | 0.9 ms |
+| Enforcer and router | 1.0 ms | 1.7 ms |
+
+No step writes to a disk or waits for a timer. The second call to the probe looked like the waste, but is the smallest step, and it is what ties the evidence
+to the rule's filter, so it stays. The decision sorts the SYNs to find retransmissions, now by an integer first; that gain was not measured alone.

@@ -4,5 +4,4 @@ The causes come from reading the source.
 
 | Trigger and effect | How it showed | Cause |
 |---|---|---|
-| The audit log lacks the opening of an incident | A history on real daemons | The only manager that had the event lost its disk, and the enforcer restored the registers. Closes and decisions are logged again from their registers, but openings and settings are not |
 | A SYN flood is missed while the victim's probe is overloaded | Its system test, an expected failure: 10 of 12 runs on an idle host, after passing on a busy one | Probably a capture gap leaves failed handshakes unknown, while completed ones still count |

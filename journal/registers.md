@@ -116,6 +116,30 @@ four syncs, the event and the registers had a transaction each, and the reply wa
 With all four, in one run of `bifrost-bench congestion --cases slow_sync --networks 6 --incidents 12` on a shared host, the 12 alerts were answered after
 2.5 s, unconfirmed. The 12 closes were confirmed after 4.7 to 6.9 s: each waits for a running commit, its own, and the other replica's audit record.
 
-A WAL at the manager would save three more syncs. It was not chosen, because a copy of `events.sqlite` alone would again
-[lack the latest changes](bug-backup-omits-wal.md), and a reader beside the manager needs a shared memory file, which a full disk cannot create.
-`synchronous = NORMAL` saves one only with a persistent journal, and leaves a torn journal to a checksum of every 200th byte.
+### One sync per commit
+
+An incident makes about 50 commits at the managers of 40 networks, so four syncs each could not reach the target of 48.
+
+| Option | Verdict |
+|---|---|
+| A log of our own beside SQLite, applied later | A backup would lack its content, and a lone incident would pay for both writes |
+| A WAL with an unsynced checkpoint after each commit, and a reader that prevents its reset | The database file alone would stay complete. But SQLite then takes unsynced pages for durable, at a close and after a failed sync |
+| **A WAL that other processes can read** | Chosen. The manual's backup reads it |
+
+The earlier objections to a WAL were a [copy of `events.sqlite` alone](bug-backup-omits-wal.md), which the manual no longer describes, and the shared
+memory file on a full disk. The manager now opens the database exclusively in that case, and tries again with each write. The test of the copy became one
+of the manual's backup. Records that no reply waits for also wait 100 ms to share a commit; [pushed-counts.md](pushed-counts.md#measurements) has the counts.
+With a rollback journal, `synchronous = NORMAL` saves one only with a persistent journal, and leaves a torn journal to a checksum of every 200th byte.
+
+## Audit records of confirmed changes
+
+A history on real daemons lost an opening's record: the only manager that had it lost its disk, and the enforcer restored the registers. Settings and the
+close's actor had the same flaw. Lease decisions did not, because `DecisionLog` writes them again.
+
+| Option | Verdict |
+|---|---|
+| A register for each record until two managers have it | Also keeps superseded settings, but a member with one manager would keep all of them, and each needs a signature and a tombstone |
+| **Rebuild the record from the change's register** | Chosen. Settings gained an `actor` |
+
+Only the roster's first manager writes, and only while the history is current, so two replicas write no duplicates. Registers from before the log's
+checkpoint are skipped, because a start does not read all events of that time. A restored close follows the one that a replica logs for its findings.

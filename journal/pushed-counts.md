@@ -1,0 +1,52 @@
+# Pushed counts and batched renewals
+
+## Problem
+
+A limit hides its flood, so a victim needs the ingress's counts, and a nonce under 10 s old for each renewal. It polled every member with a lease each 2 s.
+A poll cost each member a summary from every probe, lookups and a signature, although the answer rarely changed. Each incident also renewed its own leases.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Poll every 10 s | A revocation, a lost rule or a changed rate would take as long to arrive |
+| A held query, which the member answers at a change | Relays confirm each open delegation every 100 ms, and it would occupy an admission slot |
+| A notification, after which the victim polls | Needs the same new request and routing as a push, and one more round trip |
+| The victim repeats the last answer to its planner until a change | No change to the planner, but a dead member's counts would look current, and unchanged drop totals would read as no drops |
+| The ingress renews while its count lasts | A dead victim's lease would outlive P3 |
+| **A subscription: probes notify their manager, which pushes on change and every 10 s** | Chosen |
+
+Only the last was built.
+
+## Design
+
+- **Reports are orders.** A relay of 3ceab89 refuses any other new request, and orders are admitted first, which renewals need of their nonces.
+- **Dates.** A report states the time since the subscribing query's arrival. The victim adds that to the query's send time, which gives a lower bound that no relay
+  can move. Drift limits a subscription to 5 minutes.
+- **Only the links of the first answer.** Covering all links needs a summary from every probe, which was most of a poll's frames. A flood on another link shows at
+  the victim, and the round that finds it ends the subscription.
+- **Polling remains** for whatever a probe cannot notify of: an old or failed probe, and flow export. So outages are handled by the code that handled them before.
+- **Any replica can receive a report,** and passes it to the subscriber. Its acknowledgment cancels unknown subscriptions.
+- **One phase per victim's manager.** A report makes the renewals due that would fall before the next one, so all incidents renew together. A replica of 3ceab89
+  answers only the first order of a batch, and the others are then sent alone. Without answers, nothing is batched.
+
+A 20 s period would halve the reports, but a count may then be 20 s older than its flood's end. With a pause of 45 s that uses the whole hold time of 65 s.
+
+## Work that grew with the number of incidents
+
+| Step | Was | Is |
+|---|---|---|
+| A report, an order or a close at the ingress | A scan of all leases | Indexes by prefix and incident |
+| Each enforcer status | A scan of all leases, and a count per requester | Expiries in order; the counts only while the table is full |
+| Samples for the abuse report | A copy of all leases every 2 s | Driven by the event log |
+| An alert or a close at the victim | Regrouped all open records, and updated each | Regroups the overlapping ones. Updates are 0.2 ms apart per open record |
+| A measurement at the victim's probe | A scan of a minute's handshakes of all destinations | The host's partition, of 256 |
+
+We expected the manager's alert path to limit a burst of 150 alerts a second. It took 8% of the manager's time, and no request was answered `busy` any more.
+The victim's probe was the limit: three scans of its handshakes were over half of its time, and sampling took up to 3 s.
+
+Still linear: the periodic update of all open records, the enforcer's listing every 5 s, a change inside one aggregate, and a probe's scan of one byte
+per recent handshake.
+
+## Measurements
+
