@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kMinSliceDuration = 20ms;
 // A report includes the packets of all but this much time.
 constexpr Duration kMaxReportDelay = 250ms;
+// Closing a slice and changing the counted filters take time linear in the number of watches. With
+// more than this many, new watches share both, at the cost of up to kMaxReportDelay.
+constexpr size_t kMaxEagerWatchCount = 16;
 constexpr Duration kMaxNegligibleLag = 100ms;
 // Beyond these, the probe or its input has stalled.
 constexpr Duration kMaxLiveSliceDuration = 2s;
@@ -86,8 +89,9 @@ void TrafficMonitor::close_slice() {
 
   const bool has_expired_watch =
       std::erase_if(watches_, [&](const auto& entry) { return entry.second.expiry < now; }) > 0;
-  collect_counts(end_freezes() || has_expired_watch);
+  collect_counts(end_freezes() || has_expired_watch || has_pending_watches_);
   for (auto& [filter, watch] : watches_) {
+    if (watch.start >= now && !filter.pattern.is_empty()) continue;
     for (const Direction direction : kDirections) {
       WatchedTraffic& traffic = watch.directions[direction];
       const RateSlice& slice = get_rate_table(direction).get_slices_since(slice_start).back();
@@ -172,7 +176,9 @@ void TrafficMonitor::collect_counts(bool have_watches_changed) {
     std::vector<TrafficFilter> filters;
     filters.reserve(watches_.size());
     std::vector<TrafficFilter> frozen_filters;
-    for (const auto& [filter, watch] : watches_) {
+    has_pending_watches_ = false;
+    for (auto& [filter, watch] : watches_) {
+      if (watch.start == TimePoint::max()) watch.start = loop_.now();
       filters.push_back(filter);
       if (watch.freeze_end) frozen_filters.push_back(filter);
     }
@@ -258,7 +264,9 @@ bool TrafficMonitor::has_traffic_or_watch(std::span<const TrafficFilter> filters
 
 void TrafficMonitor::watch_filters(std::span<const TrafficFilter> filters, Asn requester) {
   const auto is_watched = [&](const TrafficFilter& filter) { return watches_.contains(filter); };
-  if (!std::ranges::all_of(filters, is_watched) || loop_.now() - slice_start_ > kMaxReportDelay) {
+  const bool is_eager = watches_.size() <= kMaxEagerWatchCount;
+  if ((is_eager && !std::ranges::all_of(filters, is_watched)) ||
+      loop_.now() - slice_start_ > kMaxReportDelay) {
     close_slice();
   }
   bool has_new_freeze = false;
@@ -275,11 +283,13 @@ void TrafficMonitor::watch_filters(std::span<const TrafficFilter> filters, Asn r
     if (watch == watches_.end()) {
       watch = watches_.emplace(filter, make_watch(filter)).first;
       watch->second.requester = requester;
+      watch->second.start = TimePoint::max();
     }
     has_new_freeze |= !std::exchange(watch->second.freeze_end, loop_.now() + kMinFreezeDuration);
     watch->second.expiry = loop_.now() + kWatchLifetime;
   }
-  if (has_new_freeze) collect_counts(true);
+  has_pending_watches_ |= has_new_freeze;
+  if (has_pending_watches_ && is_eager) collect_counts(true);
 }
 
 Duration TrafficMonitor::get_counted_time(Direction direction, TimePoint start) const {

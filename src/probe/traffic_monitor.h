@@ -107,6 +107,7 @@ class TrafficMonitor {
   CeilingKeeper ceilings_;
   std::shared_ptr<const PrefixIndex> protected_prefixes_;
   TimePoint slice_start_;
+  bool has_pending_watches_ = false;  // Since the last change of `counted_filters_`.
   std::map<TrafficFilter, Watch> watches_;
   std::map<Asn, TokenBucket> scan_budgets_;
   std::shared_ptr<const FilterSet> counted_filters_;

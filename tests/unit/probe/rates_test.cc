@@ -173,6 +173,23 @@ TEST_F(RatesTest, SamplingErrorDoesNotLiftThePeakOfAQuietHostAboveItsCeiling) {
   EXPECT_GT(report.ceiling_pps(), 20);
 }
 
+TEST_F(RatesTest, WatchAmongManyStartsWithTheNextSlice) {
+  add_flow({make_spec(kVictim), 2000});
+  loop_.run_for(5s);
+  for (int host = 100; host < 140; ++host)
+    watch_rates(make_filter(fmt::format("198.18.0.{}", host)));
+  TrafficFilter filter = make_filter(kVictim);
+  EXPECT_NEAR(watch_rates(filter).offered_pps(), 2000, 100);
+  filter.pattern.ttls = {1, 255};
+  watch_rates(filter);
+
+  loop_.run_for(600ms);
+  const wire::RateReport report = watch_rates(filter);
+  EXPECT_NEAR(report.offered_pps(), 2000, 100);
+  EXPECT_GT(report.counted_ms(), 0);
+  EXPECT_LT(report.counted_ms(), 600);
+}
+
 TEST_F(RatesTest, CountsFurtherFiltersWithPatterns) {
   PacketSpec spec = make_spec(kVictim);
   add_flow({spec, 300});
