@@ -179,10 +179,14 @@ std::map<NodeId, std::string> assign_probe_processes(const Scenario& scenario) {
       const NodeId probe{end.asn, Role::kProbe, link.id};
       process_names[probe] = link.id;
       if (!scenario.has_shared_probes || fault_targets.contains(probe)) continue;
-      std::vector<std::string>& links = shared_links[end.asn];
-      if (links.size() == kMaxLinksPerProbe) links.clear();
-      links.push_back(link.id);
-      process_names[probe] = links.front();
+      shared_links[end.asn].push_back(link.id);
+    }
+  }
+  // Neighboring links of a scenario have similar loads, so the processes take them in turn.
+  for (const auto& [asn, links] : shared_links) {
+    const size_t process_count = (links.size() + kMaxLinksPerProbe - 1) / kMaxLinksPerProbe;
+    for (size_t index = 0; index < links.size(); ++index) {
+      process_names[{asn, Role::kProbe, links[index]}] = links[index % process_count];
     }
   }
   return process_names;
