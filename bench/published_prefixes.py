@@ -21,10 +21,10 @@ from typing import Any
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests/system"))
 
-from support.lab import wait_until  # noqa: E402
-from support.loopback_alliance import FIRST_ASN, LoopbackAlliance, RpkiCache  # noqa: E402
-from support.namespaces import Namespace  # noqa: E402
+# The tests' helpers have no annotations.
+from support import lab, loopback_alliance, namespaces  # type: ignore[import]  # noqa: E402
 
+PUBLISHER_ASN = loopback_alliance.FIRST_ASN
 CHANGE_COUNT = 5
 IDLE_DURATION_S = 10
 BMP_PEER_HEADER = struct.pack("!BB40x", 0, 0x40)
@@ -91,8 +91,10 @@ def measure_change(
 
 def run_benchmark(alliance: Any, options: argparse.Namespace) -> dict[str, Any]:
     prefixes = generate_prefixes(options.prefixes + CHANGE_COUNT)
-    roas = [(prefix, FIRST_ASN, int(prefix.partition("/")[2])) for prefix in prefixes]
-    cache = RpkiCache(alliance.namespace, alliance.directory, roas, refresh_s=3600)
+    roas = [(prefix, PUBLISHER_ASN, int(prefix.partition("/")[2])) for prefix in prefixes]
+    cache = loopback_alliance.RpkiCache(
+        alliance.namespace, alliance.directory, roas, refresh_s=3600
+    )
     members = [alliance.add_member() for _ in range(options.members)]
     publisher, host = members[0].managers[0], members[-1].managers[0]
     nodes = {"publisher": publisher, "publisher_probe": members[0].add_probed_link("customer")}
@@ -103,7 +105,7 @@ def run_benchmark(alliance: Any, options: argparse.Namespace) -> dict[str, Any]:
     alliance.start()
     alliance.wait_until_ready()
     for manager in alliance.list_managers():
-        wait_until(lambda: read_metric(manager, "rpki_roas") == len(roas), 300)
+        lab.wait_until(lambda: read_metric(manager, "rpki_roas") == len(roas), 300)
     time.sleep(2)
     result: dict[str, Any] = {"prefix_count": options.prefixes, "source": options.source}
     result["memory_before_mib"] = {name: read_memory_mib(node) for name, node in nodes.items()}
@@ -124,8 +126,8 @@ def run_benchmark(alliance: Any, options: argparse.Namespace) -> dict[str, Any]:
     action = prepare_action("PUT", "prefixes", prefixes[CHANGE_COUNT:])
     result["full_list"] = measure_change(nodes, action, options.prefixes)
     result["single_changes"] = [
-        measure_change(nodes, prepare_action("PATCH", "add", [prefix]), options.prefixes + index + 1)
-        for index, prefix in enumerate(prefixes[:CHANGE_COUNT])
+        measure_change(nodes, prepare_action("PATCH", "add", [prefix]), options.prefixes + count)
+        for count, prefix in enumerate(prefixes[:CHANGE_COUNT], 1)
     ]
     result["memory_after_mib"] = {name: read_memory_mib(node) for name, node in nodes.items()}
     result["idle"] = measure_change(nodes, lambda: time.sleep(IDLE_DURATION_S - 2), len(prefixes))
@@ -135,9 +137,9 @@ def run_benchmark(alliance: Any, options: argparse.Namespace) -> dict[str, Any]:
     cache.stop()
     start = time.monotonic()
     host.restart()
-    assert wait_until(lambda: read_metric(host, "published_prefixes")) == len(prefixes)
+    assert lab.wait_until(lambda: read_metric(host, "published_prefixes")) == len(prefixes)
     result["restart_without_cache_s"] = round(time.monotonic() - start, 2)
-    entries = host.get(f"/v1/prefixes?asn={FIRST_ASN}&limit=100000")["prefixes"]
+    entries = host.get(f"/v1/prefixes?asn={PUBLISHER_ASN}&limit=100000")["prefixes"]
     published = {entry["prefix"] for entry in entries if entry["sources"] != ["roster"]}
     assert published <= set(prefixes) and all(entry["protected"] for entry in entries)
     return result
@@ -149,8 +151,8 @@ def main() -> None:
     parser.add_argument("--members", type=int, default=3)
     parser.add_argument("--source", choices=("api", "bmp"), default="api")
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as directory, Namespace().enter() as namespace:
-        alliance = LoopbackAlliance(namespace, Path(directory))
+    with tempfile.TemporaryDirectory() as directory, namespaces.Namespace().enter() as namespace:
+        alliance = loopback_alliance.LoopbackAlliance(namespace, Path(directory))
         try:
             print(json.dumps(run_benchmark(alliance, options)))
         finally:

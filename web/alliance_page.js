@@ -25,7 +25,7 @@ function renderMembers(roster) {
       renderBadge('warning', `${version}, behind`) : String(version);
   };
   return renderTable(roster.members, ({asn}) => String(asn), {
-    'Member': (member) => [h('b', {}, `AS${member.asn} ${member.name}`), renderNote(member.contact)],
+    'Member': ({asn, name, contact}) => [h('b', {}, `AS${asn} ${name}`), renderNote(contact)],
     'Roster': renderVersion,
     'Release': (member) => (member.roster_version === null ? '–' : member.release || '3ceab89'),
   }, 'No members.');

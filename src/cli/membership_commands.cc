@@ -49,9 +49,9 @@ Document describe_prefixes(const Json& response) {
   }
   if (response.at("invalid_count") > 0) {
     document.push_back(
-        {.paragraph =
-             "A prefix that is not valid gives no authority. It needs a ROA for the member "
-             "or one of its customer_asns, or one of its grants in the roster."});
+        {.paragraph = "A prefix that is not valid gives no authority; `bifrost prefix list --state "
+                      "invalid` shows them. It needs a ROA for the member or one of its "
+                      "customer_asns, or one of its grants in the roster."});
   }
   return document;
 }
@@ -62,8 +62,9 @@ Result<Json> read_prefix_file(const std::string& name) {
   Json prefixes = Json::array();
   size_t line_number = 0;
   for (std::string_view rest = content; !rest.empty();) {
-    const std::string_view line = rest.substr(0, rest.find('\n'));
-    rest.remove_prefix(std::min(line.size() + 1, rest.size()));
+    const std::string_view line = rest.substr(0, rest.find_first_of("\r\n"));
+    rest.remove_prefix(line.size());
+    rest.remove_prefix(std::min<size_t>(rest.starts_with("\r\n") ? 2 : 1, rest.size()));
     ++line_number;
     const std::string_view text = trim_file_text(line.substr(0, line.find('#')));
     if (text.empty()) continue;

@@ -390,7 +390,8 @@ wire::PublicationSync PublicationExchange::build_message(Peer& peer) {
       const ChunkPointer chunk = find_chunk(hash);
       if (!chunk) continue;
       message.add_chunks(chunk->bytes);
-      if ((byte_count += chunk->bytes.size()) >= kMaxSyncMessageBytes) break;
+      byte_count += chunk->bytes.size();
+      if (byte_count >= kMaxSyncMessageBytes) break;
     }
   }
   return message;

@@ -1,6 +1,7 @@
 """Prefixes that a member publishes, with StayRTR as the RPKI cache and FRR as the BMP router."""
 
 import itertools
+import operator
 import os
 import re
 import shutil
@@ -97,9 +98,8 @@ def test_flood_is_limited_only_while_the_host_validates_the_prefix(
     assert re.search(rf"{PREFIX} +yes +roa +api", run_cli(victim, "prefix", "add", PREFIX))
     path = "/v1/incidents/" + victim.request("POST", "/v1/incidents", alert).body["id"]
     refusals = {(INGRESS_ASN, "refused"), (INGRESS_ASN + 1, "refused")}
-    wait_until(
-        lambda: {(each["asn"], each["reason"]) for each in victim.get(path)["unreached"]} == refusals
-    )
+    get_key = operator.itemgetter("asn", "reason")
+    wait_until(lambda: set(map(get_key, victim.get(path)["unreached"])) == refusals)
     assert re.search(
         rf"{PREFIX} +no +NOT VALID", run_cli(host, "prefix", "list", "--asn", VICTIM_ASN)
     )
@@ -138,7 +138,8 @@ def test_list_survives_failed_replicas_and_caches(alliance, tmp_path):
     alliance.start()
     alliance.wait_until_ready()
     list_file = tmp_path / "prefixes.txt"
-    list_file.write_text(f"\ufeff# Customers\r\n{PREFIX}\r\n 2001:DB8:C::/48 # b\r\n192.0.2.0/24\n10.0.0.1")
+    text = f"\ufeff# Customers\r\n{PREFIX}\r\n 2001:DB8:C::/48 # b\r10.0.0.1\n192.0.2.0/24"
+    list_file.write_text(text)
     run_cli(first.managers[0], "prefix", "set", list_file)
     roa_prefixes = {PREFIX, "2001:db8:c::/48"}
     wait_for_protected([host], {*roa_prefixes, "10.0.0.1/32"})

@@ -42,7 +42,8 @@ def test_roster_installs_itself_except_where_the_operator_declines(alliance):
     alliance.start(joining)
     first.run("roster install")
     wait_until(lambda: list_versions(first.managers[0])[:3] == [4, 4, 3])
-    assert re.search(r"AS64514 +Member2 +3 \(BEHIND\)", run_cli(first.managers[0], "roster", "status"))
+    status = run_cli(first.managers[0], "roster", "status")
+    assert re.search(r"AS64514 +Member2 +3 \(BEHIND\)", status)
     neighbors = second.managers[0].get("/v1/status")["neighbors"]
     assert [neighbor["roster_version"] for neighbor in neighbors] == [4, 3]
     shutil.copy(alliance.directory / "roster.toml", alliance.directory / "received.toml")
@@ -161,7 +162,7 @@ def test_previous_release_ignores_publications_and_refuses_grants(alliance):
     wait_for_protected([manager], {ROA[0]})
     capture = build_pcap([build_syn_frame(1, "10.0.1.1")])
     unreached = manager.request("POST", "/v1/traces", capture).body["unreached"]
-    assert [member["reason"] for member in unreached if member["asn"] == previous.asn] == ["refused"]
+    assert [each["reason"] for each in unreached if each["asn"] == previous.asn] == ["refused"]
     assert distant.get(f"/v1/prefixes?asn={first.asn}")["source_counts"] == {"roster": 1}
     assert "disconnected from" not in manager.read_log()
 

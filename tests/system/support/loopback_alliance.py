@@ -11,7 +11,7 @@ RTR_PORT = 3323
 
 
 class Member:
-    """Member `index` has the prefix 198.18.(4 * index).0/22. Replica r is at 127.0.index.(r + 1)."""
+    """Member `index` has 198.18.(4 * index).0/22. Its replica r is at 127.0.index.(r + 1)."""
 
     def __init__(self, alliance, index, replica_count, options, bin_directory):
         self.alliance, self.index, self.asn = alliance, index, FIRST_ASN + index
@@ -150,7 +150,9 @@ def list_protected(manager, asn=FIRST_ASN):
     """Returns the member's published prefixes that `manager` lets it protect."""
     entries = manager.get(f"/v1/prefixes?asn={asn}")["prefixes"]
     return {
-        entry["prefix"] for entry in entries if entry["protected"] and entry["sources"] != ["roster"]
+        entry["prefix"]
+        for entry in entries
+        if entry["protected"] and entry["sources"] != ["roster"]
     }
 
 

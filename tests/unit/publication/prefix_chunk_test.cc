@@ -34,6 +34,7 @@ TEST(PrefixChunkTest, MalformedChunkIsRefused) {
 
 std::vector<PrefixListing> make_listings(const std::vector<Prefix>& prefixes) {
   std::vector<PrefixListing> listings;
+  listings.reserve(prefixes.size());
   for (const Prefix& prefix : prefixes) listings.emplace_back(prefix, Asn{1});
   return listings;
 }

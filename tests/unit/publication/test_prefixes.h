@@ -9,6 +9,7 @@ namespace bifrost {
 
 inline std::vector<Prefix> parse_prefixes(const std::vector<std::string>& texts) {
   std::vector<Prefix> prefixes;
+  prefixes.reserve(texts.size());
   for (const std::string& text : texts) prefixes.push_back(parse_prefix(text).value());
   sort_and_deduplicate(prefixes);
   return prefixes;
