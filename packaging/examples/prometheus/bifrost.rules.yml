@@ -79,6 +79,16 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has not installed roster version {{ $value }}, and refuses its new prefixes"}
+      - alert: BifrostRpkiCacheDown
+        expr: bifrost_rpki_cache_unavailable == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has no RPKI cache; published prefixes lose their limits when its data expires"}
+      - alert: BifrostBmpSessionDown
+        expr: bifrost_bmp_disconnected_routers > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} gets no routes from {{ $value }} routers"}
       - alert: BifrostRestartPending
         expr: bifrost_config_restart_pending == 1
         for: 15m
