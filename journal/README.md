@@ -101,7 +101,8 @@ Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attem
 - [targets](targets.md): Incidents as a view of target registers, and what a close cannot know.
 - [decision-quorum](decision-quorum.md): Revocations and closes under lost and full disks.
 - [event-log-growth](event-log-growth.md): The cost of a long event log.
-- [roster-and-pki](roster-and-pki.md): The roster and certificates.
+- [roster-and-pki](roster-and-pki.md): The roster, certificates, automatic installation and key rotation.
+- [published-prefixes](published-prefixes.md): Prefixes that a member signs, and each host validates.
 - [certificate-revocation](certificate-revocation.md): Revoking one node's certificate.
 - [reference-shifts](reference-shifts.md): Relays that shift a query's time, and captures with a wrong clock.
 - [trust-between-members](trust-between-members.md): Shared prefixes, and memory for other members' answers.
