@@ -50,3 +50,31 @@ per recent handshake.
 
 ## Measurements
 
+All on a shared host with a load average of 20 to 190, so counts are reliable and CPU times are not. One run each, unless stated.
+
+| `bifrost-bench cost`, 40 networks, per incident | Polling | Pushes |
+|---|---|---|
+| Frames a second | 200 | 73 |
+| Sent, kB/s | 139 | 51 |
+| Calls to probes a second | 89 | 29 |
+| Signature checks a second | 13 | 7.7 |
+| Manager CPU, ms/s | 16 | 15 |
+
+Polling is commit 77aa5624 with subscriptions and batches switched off (10 incidents, 40 s), and pushes are commit 3ff1b887 (20 incidents, 60 s). The CPU times are differences
+from an idle load of about 300 ms/s, and resolve no gain. Of the remaining 29 calls, 6 are lookups; most others are the summaries of the round every 30 s.
+
+The first 3 s took 50 manager syncs at 3ff1b887, one per commit. The later deferral of audit records was not measured. A lone lease still needs two commits at each replica:
+its grant, and its samples for the abuse report about a second later.
+
+With 500 incidents of one victim at one ingress, two members away, the ingress's two managers used 31 ms/s and its enforcer 8 ms/s. All six managers
+used 0.76 ms/s per incident, of which 0.65 at the victim. At 150 alerts a second, none was refused. Two alternating runs of that burst limited the slowest 1% after 5.6 and 2.4 s at
+fbc5d126, and after 5.0 and 0.8 s with these changes; the host's load differed more than the versions.
+
+## What stands in the way
+
+- **2 ms/s for an incident with ten ingress members of its own.** Batches help only where incidents share both members. Each pair otherwise needs two reports and a renewal
+  per 20 s, each a signed round trip over about three hops. An acknowledgment that carried the renewal would save a third.
+- **Renewals still lapse behind an overloaded hub.** `bifrost-bench overload --networks 12 --rates 20 --hubs 2` offered 13 times the goodput, and 21 rules of the five standing
+  incidents lapsed. The logs show orders that time out, and then none at all, which fits a victim without a fresh nonce. Admission probably cannot help, because an order first waits in the
+  hub's socket behind the samples. Two untested remedies: a connection of their own for orders, and a renewal with an [aged nonce](congestion.md#total-loss) whenever a lease nears its
+  expiry, which needs only one direction to deliver within 10 s.
