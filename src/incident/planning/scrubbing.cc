@@ -129,8 +129,9 @@ TrafficRate measure_scrubber_load(const PlanInput& input, const LimitPlan& plan)
       const TrafficGroup& group = stream.found_groups[index];
       if (!plan.limits.contains({entry.key.link, group.filter}) &&
           !plan.limits.contains({entry.key.link, group.plain_filter})) {
-        load += TrafficRate::from_packets(entry.own_traffic[index].delivered_pps,
-                                          measure_mean_size(entry.groups[index].samples));
+        const TrafficRate rate = get_delivered_rate(entry, index);
+        const double own_fraction = 1 - entry.reentry_fraction;
+        load += {own_fraction * rate.pps, own_fraction * rate.line_bps};
       }
     }
   }

@@ -219,7 +219,7 @@ TEST_F(XdpLimiterTest, ChangedMaxRulesKeepsRulesAndCounters) {
   config_.max_rules = 1100;
   restart_limiter();
   EXPECT_EQ(list_rules().at(0).dropped_packet_count, 15);
-  for (uint16_t port = 1; port < config_.max_rules; ++port) {
+  for (size_t port = 1; port < config_.max_rules; ++port) {
     rule.match.filter.destination_port = 1000 + port;
     ASSERT_EQ(get_refusal(rule), "");
   }
