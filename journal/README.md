@@ -40,6 +40,8 @@ Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attem
 - [aggregation](aggregation.md): When a prefix rule replaces host rules.
 - [incident-latency](incident-latency.md): The floor of the time to limit, and what approaches it. *Partly superseded.*
 - [round-latency](round-latency.md): Waits that added up to a missed deadline.
+- [early-naming](early-naming.md): Names before the survey ends, and the size of the first round.
+- [steady-state](steady-state.md): Checks at the victim in place of rounds.
 - [round-pacing](round-pacing.md): Rounds in an overloaded alliance.
 - [driver-recovery](driver-recovery.md): Drivers that stall or lose their work. *Partly superseded.*
 - [reflection](reflection.md): Tracing forged requests by their source, without limiting the victim's own.

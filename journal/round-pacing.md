@@ -78,3 +78,15 @@ usual timeout. Members that never respond do not count, so an outage delays no r
 
 The first new round that is not slow restores the usual timeouts. A manager that is short of CPU time
 also spaces its rounds and delays takeovers by its [overload allowance](overload.md).
+
+## Lateness that still caused work
+
+Reading the scheduler for every way in which a late answer adds a round gave five. They were removed together, and not timed.
+
+| Cause | Now |
+|---|---|
+| A late answer to the latest round counted as a recovery, which restarted the backoff and traced the last 55 s again | Only a member that also missed the round before has recovered |
+| A new name with any member missing restarted the backoff | Only unexplained flood does |
+| A missing member made the first four rounds urgent, to discover its leases. A large alliance always has one | Status queries ask it |
+| No poll ran during a round, so one of over 3 s looked like an outage of the victim's probes and queued history rounds. Renewals waited too | Steps go on, and only a rise that no samples cover is queued |
+| A standby took over for a missed ping at any time of the first round: 21 to 24 times for 100 alerts at 1,000 networks | From 100 members, only before the query is sent. The next such run had 9 takeovers |
