@@ -293,6 +293,16 @@ class ProgressChecker {
     return boost::icl::intersects(active_times_, make_time_set(end_s, until_s));
   }
 
+  // A rule on the requests reduces such a flood to a trickle, which needs no rule of its own.
+  bool has_only_reflected_floods() const {
+    return std::ranges::all_of(entry_.floods, [&](const StreamPart& part) {
+      return std::ranges::any_of(scenario_.flows, [&](const FlowSpec& flow) {
+        return flow.reflection &&
+               &scenario_.flows[flow.reflection->reply_flow_index] == part.stream->flow;
+      });
+    });
+  }
+
   bool may_end(const RuleInterval& rule) const {
     const double end_s = rule.end_s;
     const double held_s = end_s - kMaxPauseSeconds;
@@ -302,7 +312,7 @@ class ProgressChecker {
     if (!overlaps_interval(due_times_.due, -kNever, end_s) ||
         flood_count < kMinEntryShare * incident_.flood_counts.sum_counts(held_s, end_s) ||
         offered_counts_.find_peak(held_s, end_s) <= rule.updates.back().rate_pps ||
-        flood_count < kMinEntryPacketCount ||
+        (flood_count < kMinEntryPacketCount && has_only_reflected_floods()) ||
         overlaps_interval(revoked_times_, rule.begin_s, end_s) ||
         allowance_.is_tolerated(held_s, end_s)) {
       return true;
