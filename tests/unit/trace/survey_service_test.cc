@@ -170,6 +170,14 @@ TEST(SurveyServiceTest, ManyMembersBehindAFrozenHubGetASecondAttemptThroughAnoth
   EXPECT_FALSE(result.verdicts.contains(2));
 }
 
+TEST(SurveyServiceTest, EndsAtOnceBehindAManagerOfThePreviousRelease) {
+  SurveyAlliance alliance(kSurveyChain);
+  alliance.network.set_protocol_revision(make_manager_id(2), make_manager_id(3), 1);
+  const SurveyResult result = alliance.run_survey();
+  EXPECT_THAT(result.verdicts, ElementsAre(Key(2)));
+  EXPECT_LT(result.duration, 200ms);
+}
+
 TEST(SurveyServiceTest, UsesTheOtherReplica) {
   for (const int replica_index : {0, 1}) {
     SurveyAlliance alliance(kSurveyChain, 2);
