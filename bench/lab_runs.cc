@@ -45,7 +45,7 @@ Result<LabRun> play_lab(const LabRunOptions& options, const std::string& name,
 }
 
 Report summarize_entry_times(const lab::Report& report,
-                             std::optional<double> lab::EntryReport::*time_s) {
+                             std::optional<double> lab::EntryReport::* time_s) {
   constexpr double kMissedSeconds = 1e9;
   std::vector<double> times_s;
   for (const lab::IncidentReport& incident : report.incidents) {

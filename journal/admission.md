@@ -72,6 +72,13 @@ Wrong guesses on real daemons:
   CPU, and no relay can refuse that. `--shared-cpu` gave 0.53 incidents a second against a peak of 2.9. The only cure would be to refuse a lone
   alert on a slow host, which is the wrong default. The benchmark now slows the hubs.
 
+### What stands in the way
+
+On real daemons the [target is missed](../docs/performance.md#overload): 60% of the peak at nine times the load for 15 s, and 25% at three times for 62 s, with 15 lapses.
+Limited entries per second do not fall, so much of the hubs' time goes to incidents that end incomplete. In earlier, shorter runs the hubs still rejected more delegations
+for a passed deadline than for their wait, so their backlog reached seconds. Orders, count reports and queries for counts are never refused, and they grow with the
+incidents that got a limit. A hub also reads each socket in order, so an order cannot overtake. I expect that a queue per class behind the sockets is needed; it is not built.
+
 ### The slow alliance
 
 `KnownIssueSlowAllianceMissesDeadlines` runs each daemon for 50 ms in every 2 to 2.7 s. Sampling takes one period. The query then waits for two managers, a probe,

@@ -180,7 +180,7 @@ void ProbeConnections::start_shared_lookup(std::vector<LinkCall> calls,
   }
 }
 
-void ProbeConnections::add_call(LinkCall link_call, uint64_t request_id,
+void ProbeConnections::add_call(LinkCall&& link_call, uint64_t request_id,
                                 wire::Envelope::BodyCase response_type, bool is_sent,
                                 Duration timeout) {
   Call& call = calls_

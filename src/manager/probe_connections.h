@@ -104,7 +104,7 @@ class ProbeConnections {
   template <typename Response>
   void set_response_handler(wire::Envelope::BodyCase type,
                             Response* (wire::Envelope::*get_response)());
-  void add_call(LinkCall link_call, uint64_t request_id, wire::Envelope::BodyCase response_type,
+  void add_call(LinkCall&& link_call, uint64_t request_id, wire::Envelope::BodyCase response_type,
                 bool is_sent, Duration timeout);
   void schedule_failure(uint64_t id, Call& call, Duration delay, ErrorCode code);
   void fail_call(uint64_t id, ErrorCode code);

@@ -9,7 +9,7 @@ constexpr Duration kKeyStepInterval = 20ms;
 
 }  // namespace
 
-void SharedKeys::prepare_keys(std::shared_ptr<const Roster> roster) {
+void SharedKeys::prepare_keys(const std::shared_ptr<const Roster>& roster) {
   decltype(keys_) previous_keys = std::exchange(keys_, {});
   for (const Member& member : roster->get_members()) {
     for (const PublicKey& key : member.signing_keys) keys_.insert(previous_keys.extract(key));
@@ -17,7 +17,8 @@ void SharedKeys::prepare_keys(std::shared_ptr<const Roster> roster) {
   timer_ = loop_.schedule(kKeyStepInterval, [this, roster] { derive_next_keys(roster, 0); });
 }
 
-void SharedKeys::derive_next_keys(std::shared_ptr<const Roster> roster, size_t member_index) {
+void SharedKeys::derive_next_keys(const std::shared_ptr<const Roster>& roster,
+                                  size_t member_index) {
   const std::vector<Member>& members = roster->get_members();
   for (int derived_count = 0; member_index < members.size(); ++member_index) {
     if (derived_count >= kKeysPerStep) {

@@ -14,14 +14,14 @@ class SharedKeys {
   SharedKeys(EventLoop& loop, const Signer& signer) : loop_(loop), signer_(signer) {}
 
   // Forgets the keys that `roster` lacks, and derives its new ones in short steps.
-  void prepare_keys(std::shared_ptr<const Roster> roster);
+  void prepare_keys(const std::shared_ptr<const Roster>& roster);
 
   PublicKey get_public_key() const { return signer_.get_public_key(); }
   // `peer_key` is in the roster, which bounds the cache. Returns nullopt if it is invalid.
   std::optional<SharedKey> get_key(const PublicKey& peer_key);
 
  private:
-  void derive_next_keys(std::shared_ptr<const Roster> roster, size_t member_index);
+  void derive_next_keys(const std::shared_ptr<const Roster>& roster, size_t member_index);
 
   EventLoop& loop_;
   const Signer& signer_;
