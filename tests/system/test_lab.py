@@ -55,7 +55,8 @@ def test_floods_of_every_vector_and_both_families_are_limited(run_lab):
 def test_report_shows_a_late_router_and_the_daemons_activity(start_lab):
     scenario = make_chain(duration_s=7, flows=[make_flood()], alerts=[make_alert()])
     lab = start_lab({**scenario, "round_trip_ms": 20})
-    router_pid = json.loads((lab.directory / "cluster.json").read_text())["networks"][0]["router_pid"]
+    cluster = json.loads((lab.directory / "cluster.json").read_text())
+    router_pid = cluster["networks"][0]["router_pid"]
     os.kill(router_pid, signal.SIGSTOP)
     time.sleep(1)
     os.kill(router_pid, signal.SIGCONT)
