@@ -201,7 +201,7 @@ Result<> measure_traffic(const DataPlaneCase& test_case, SynPath path, const std
     if (traffic == "spread") stream.destination_count = router.get_rule_count();
     streams.push_back(stream);
   }
-  std::vector<int> cpus = list_allowed_cpus();
+  std::vector<int> cpus = list_thread_cpus();
   cpus.resize(std::min(cpus.size(),
                        traffic == "passed_parallel" ? kMaxParallelCpuCount : options.core_count));
 
@@ -279,7 +279,7 @@ Result<double> measure_previous_release(const std::string& name, const DataPlane
       const std::string output,
       network.run_script(fmt::format(
           "taskset -c {} '{}' dataplane --json --runs 1 --cases {} --table-bytes {} {} 2>/dev/null",
-          list_allowed_cpus().front(), options.previous_program, name, options.table_bytes,
+          list_thread_cpus().front(), options.previous_program, name, options.table_bytes,
           options.is_ipv6 ? "--ipv6" : "")));
   const Report report = Report::parse(output, nullptr, false);
   const Report::json_pointer cost(fmt::format("/{}/ns_per_packet/0", name));

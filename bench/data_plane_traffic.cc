@@ -110,16 +110,6 @@ IpAddress get_destination(bool is_ipv6, int index) {
   return address;
 }
 
-std::vector<int> list_allowed_cpus() {
-  cpu_set_t allowed{};
-  sched_getaffinity(0, sizeof(allowed), &allowed);
-  std::vector<int> cpus;
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &allowed)) cpus.push_back(cpu);
-  }
-  return cpus;
-}
-
 Result<TurnTimes> send_turns(SynPath path, std::span<const SynStream> streams,
                              std::span<const int> cpus, Duration duration) {
   std::vector<std::vector<TurnSender>> senders(cpus.size());

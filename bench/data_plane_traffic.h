@@ -39,9 +39,6 @@ struct SynStream {
 // By stream and then by turn, in ns per packet.
 using TurnTimes = std::vector<std::vector<double>>;
 
-// The CPUs on which this process may run.
-std::vector<int> list_allowed_cpus();
-
 // On each of `cpus`, sends one turn of new SYNs from random sources to each stream, and repeats
 // that for `duration`. All CPUs send to the same stream at the same time.
 Result<TurnTimes> send_turns(SynPath path, std::span<const SynStream> streams,
