@@ -29,12 +29,12 @@ Result<XdpGenerator> XdpGenerator::create(const std::string& target_interface,
       // if (data + kSourceOffset + 4 > data_end) return XDP_ABORTED;
       {BPF_LDX | BPF_MEM | BPF_W, BPF_REG_2, BPF_REG_1, offsetof(xdp_md, data)},
       {BPF_LDX | BPF_MEM | BPF_W, BPF_REG_3, BPF_REG_1, offsetof(xdp_md, data_end)},
-      {BPF_ALU64 | BPF_ADD | BPF_K, BPF_REG_2, 0, 0, kSourceOffset + 4},
+      {BPF_ALU64 | BPF_ADD, BPF_REG_2, 0, 0, kSourceOffset + 4},
       {BPF_JMP | BPF_JGT | BPF_X, BPF_REG_2, BPF_REG_3, 8},
       // source = source * 1664525 + 1013904223;
       {BPF_LDX | BPF_MEM | BPF_W, BPF_REG_3, BPF_REG_2, -4},
       {BPF_ALU | BPF_MUL | BPF_K, BPF_REG_3, 0, 0, 1664525},
-      {BPF_ALU | BPF_ADD | BPF_K, BPF_REG_3, 0, 0, 1013904223},
+      {BPF_ALU | BPF_ADD, BPF_REG_3, 0, 0, 1013904223},
       {BPF_STX | BPF_MEM | BPF_W, BPF_REG_2, BPF_REG_3, -4},
       // bpf_tail_call(context, &target, 0);
       {BPF_LD | BPF_IMM | BPF_DW, BPF_REG_2, BPF_PSEUDO_MAP_FD, 0, generator.target_.get()},

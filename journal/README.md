@@ -76,6 +76,8 @@ Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attem
 - [ingest-columns](ingest-columns.md): Part 3: transposed parsing, and the roofline.
 - [ingest-batches](ingest-batches.md): Part 4: batches for every input.
 - [ingest-selection](ingest-selection.md): Part 5: samples and handshakes by columns.
+- [capture-overload](capture-overload.md): An overloaded capture thread.
+- [xdp-input](xdp-input.md): Capture at line rate.
 - [probe-throughput](probe-throughput.md): 45 Mpps through a real probe.
 - [rate-table](rate-table.md): Rates for a filter that nobody has asked about. *Partly superseded.*
 - [sample-ring](sample-ring.md): Sampling before the alert. *Partly superseded.*

@@ -24,6 +24,7 @@ jump may be an outage or a restarted counter.
 A starved reader's rates were still off by 19 to 99%. A slice's count, its lost packets and its lag came from different moments: losses were reported only after up to
 20 ms of reading, the lag had the resolution of the thread's pauses, and an overflow moved it to zero while the ring was full. A drain now ends at its first skip, the lag is interpolated
 between marks, and an overflow counts when the reader reaches it. With drains of up to 1 ms instead, a reader that paused for 250 ms was still 31 to 48% off in `OverloadTest`.
+A rate's window also extends until it has a second of arrivals. With real daemons, the median error of a run fell from 17 to 67% to 3 to 10%, in four runs each, but single readings are still off by 100%.
 
 ## Handshakes
 

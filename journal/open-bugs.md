@@ -4,4 +4,5 @@ The causes come from reading the source.
 
 | Trigger and effect | How it showed | Cause |
 |---|---|---|
-| A SYN flood is missed while the victim's probe is overloaded | Its system test, an expected failure: 10 of 12 runs on an idle host, after passing on a busy one | Probably a capture gap leaves failed handshakes unknown, while completed ones still count |
+| A starved probe's rate is at times near 0 or twice the true one | [Measurements](../docs/performance.md#an-overloaded-probe) with a paused capture thread | Not traced. Probably the arrival time is coarse while the reader lags without skipping, and a rate's window ends after 3 s |
+| A pcap stream of 45 Mpps has `stalled` gaps | `bifrost-bench probe` | [Its readers have too little headroom](probe-throughput.md#stalls-at-45-mpps) |

@@ -76,6 +76,18 @@ threads' staging, 1.9 GB, exceeded the default memory limit of 1.6 GB, so every 
 The default now adds the staging in use. In one run each at 2 Mpps with 28 rings, on a busy machine,
 unknown answers fell from 15,603 of 19,988 to none.
 
+## Stalls at 45 Mpps
+
+With lookups, three readers and six senders, 35 to 95% of the answers were `stalled` in runs of 6 s on an idle Zen 5, on 6 and on 16 CPUs alike. No packet was lost, but the senders were 14 to 243 ms behind.
+The gaps are right: at 570 MB/s a stream, a sender with the default `sender_buffer_bytes` of 1 MiB drops after 2 ms. Each reader is about 75% busy, so it takes three times a pause to recover from it, and
+the first use of the filters' pages is slow in this virtual machine.
+
+- The cheaper checksum test changed nothing measurable: 62 to 68 ns a packet against 65 to 69.
+- A buffer of 256 MiB did not help on a loaded machine, where the senders fell a second behind. Waiting lookups then delayed the rotation of buckets until staging overflowed.
+- A capture thread no longer prefaults a new staging area under the lock. The gain was not measured on an idle machine.
+
+This is not solved. At that rate, use the `xdp` input, which needs two thirds of the CPU time and counts its losses exactly.
+
 ## Open
 
 - Reusing the memory of expired buckets and writing segments with `O_DIRECT` would address the largest

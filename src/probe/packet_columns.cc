@@ -250,7 +250,7 @@ struct WordColumns {
     for (uint32_t step = ranges.size() / 2; step > 0; step /= 2) {
       const auto firsts =
           __v8su(_mm256_i32gather_epi32(words, __m256i(indexes + step), kRangeSize));
-      indexes += (firsts <= sources) & step;
+      indexes += __v8su(firsts <= sources) & step;
     }
     if (ranges.size() > 1)
       lasts = __v8su(_mm256_i32gather_epi32(words + 1, __m256i(indexes), kRangeSize));

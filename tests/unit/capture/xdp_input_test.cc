@@ -82,7 +82,7 @@ std::vector<std::string> build_varied_frames() {
              "88e700000001" + inner,                                         // PBB.
              "894f0002020300000101" + inner,                                 // NSH.
          }) {
-      frames.push_back(addresses + decode_hex_bytes(headers) + packet);
+      frames.emplace_back(addresses).append(decode_hex_bytes(headers)).append(packet);
     }
   }
   return frames;
