@@ -56,7 +56,8 @@ Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attem
 - [overload](overload.md): Hedging when CPU time is short.
 - [admission](admission.md): Fair admission and goodput under overload.
 - [pruning](pruning.md): Skipping probes by their summaries.
-- [survey](survey.md): Asking before sending samples. *Partly superseded.*
+- [survey](survey.md): Asking before sending samples, without signatures.
+- [incident-cost](incident-cost.md): Where the managers' CPU time goes; heartbeats and slow start.
 - [match-forwarding](match-forwarding.md): Limits before the survey, at 1,000 networks.
 - [burst-diagnosis](burst-diagnosis.md): Late ACKs caused the burst's innocent limits; P1 held.
 - [probe-bandwidth](probe-bandwidth.md): Bounding a probe's control traffic.
