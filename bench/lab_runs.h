@@ -30,7 +30,7 @@ Result<LabRun> play_lab(const LabRunOptions& options, const std::string& name,
 // Summarizes the times for the last entry of each incident. A missed entry makes that time null,
 // unless its member was down.
 Report summarize_entry_times(const lab::Report& report,
-                             std::optional<double> lab::EntryReport::*time_s);
+                             std::optional<double> lab::EntryReport::* time_s);
 
 // Counts the times that a link lost its last rule for a destination before the incident's close.
 int count_lapses(const LabRun& run);

@@ -15,9 +15,7 @@ constexpr size_t kSamplingThreadCount = 8;
 Json scrape_counters(const NodeLayout& node) {
   const Result<HttpResponse> response =
       HttpClient::create({to_string(node.metrics), "", kScrapeTimeout})
-          .and_then([](const auto& client) {
-            return client->send({"GET", "/metrics"});
-          });
+          .and_then([](const auto& client) { return client->send({"GET", "/metrics"}); });
   if (!response) return {};
   Json counters = Json::object();
   std::istringstream lines(response->body);
