@@ -38,5 +38,5 @@ Each of these broke a unit test. A skipped round must leave the driver's state a
 | `flooded` alternated, and an aggregate became too wide | A count is pushed only every 10 s, which was also the flag's lifetime | A count holds until the next one |
 | The driver checked its samples in a loop beside a reentry | Link samples waited for a round of the victim's, which was always skipped | An incident with hidden entries is never steady |
 | A restarted standby took over | It received only rate updates | It asks for a report |
-| A plain rule replaced the fourth signature | The slower poll let the previous signature's count fall first | The signature that the flood is leaving never counts |
+| A plain rule replaced the fourth signature | The slower poll let the previous signature's count fall first | The signature that the flood is leaving does not count |
 | Aggregates kept their prefix rules | They need samples of each host | They are never steady |

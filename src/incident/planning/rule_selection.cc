@@ -7,6 +7,8 @@ namespace {
 
 // A flood that has left this many signatures behind on a link will leave the next one too.
 constexpr int kMaxAbandonedSignatureCount = 3;
+// An unchanged count is pushed every 10 s.
+constexpr Duration kMaxCurrentFloodAge = 15s;
 
 // FlowSpec counts IP options in a packet's length, so a flood can evade a rule with a length.
 bool is_evaded(const PlanInput& input, const DirectedLink& link, const TrafficGroup& group,
@@ -42,7 +44,11 @@ bool is_changing_signatures(const PlanInput& input, const DirectedLink& link,
   }
   if (leases.empty()) return false;
   // The count of the signature that the flood is leaving now may or may not have fallen yet.
-  leases.erase(std::ranges::max_element(leases, {}, &TrackedLease::flood_time));
+  const auto latest = std::ranges::max_element(leases, {}, &TrackedLease::flood_time);
+  if ((*latest)->flood_time > input.now - kMaxCurrentFloodAge &&
+      (*latest)->count->peak_pps > (*latest)->requested.rate_pps()) {
+    leases.erase(latest);
+  }
   return std::ranges::count_if(leases, [](const TrackedLease* lease) {
            return lease->count->offered_pps < lease->requested.rate_pps();
          }) >= kMaxAbandonedSignatureCount;

@@ -100,14 +100,16 @@ class RoundPacingTest : public testing::Test, public Requester, public MockProbe
     if (fails_polls_ && request.max_count() == 0) {
       return loop_.post([on_done] { on_done(make_error(ErrorCode::kUnavailable, "down")); });
     }
-    const wire::SampleResponse response =
+    wire::SampleResponse response =
         make_sample_response({{build_digest_input(PacketSpec{}), loop_.now()}}, loop_.now());
+    response.set_offered_count(offered_count_);
     loop_.post([on_done, response] { on_done(response); });
   }
 
   SimulatedLoop loop_;
   std::optional<RosterHolder> roster_;
   bool fails_polls_ = false;
+  uint64_t offered_count_ = 1;
   OfferedSampleQueue offered_samples_;
   std::function<void(SentQuery&, Asn)> on_query_;
   std::deque<SentQuery> queries_;
@@ -127,6 +129,28 @@ TEST_F(RoundPacingTest, SlowRoundIsResumedWithOnlyTheMissingMembers) {
 
   set_latencies([](uint32_t /*asn*/) { return 50ms; });
   loop_.run_for(20s);
+  EXPECT_EQ(queries_.back().options.timeout, 3s);
+}
+
+TEST_F(RoundPacingTest, UnexplainedFloodOfAPlainTargetIsPacedToo) {
+  offered_count_ = 1000;
+  set_latencies([](uint32_t asn) { return asn <= 15 ? 2s : 5s; });
+  const Prefix destination{build_digest_input(PacketSpec{}).get_destination(), 32};
+  const IncidentDriver& driver =
+      drivers_.emplace_back(DriverEnvironment{loop_, *roster_, *this, *this, Asn{1}},
+                            IncidentSettings{.id = "test", .filter = {destination}},
+                            offered_samples_, DriverCallbacks{[] { return false; }, [] {}});
+  const auto count_queries = [&](size_t target_count) {
+    return std::ranges::count(queries_, target_count, &SentQuery::target_count);
+  };
+  for (int step = 0; step < 1500 && !has_complete_round(driver); ++step) loop_.run_for(10ms);
+  EXPECT_TRUE(has_complete_round(driver));
+  EXPECT_EQ(count_queries(kMemberCount), 1);
+  EXPECT_EQ(count_queries(25), 1);
+
+  set_latencies([](uint32_t /*asn*/) { return 50ms; });
+  loop_.run_for(40s);
+  EXPECT_GE(count_queries(kMemberCount), 8);
   EXPECT_EQ(queries_.back().options.timeout, 3s);
 }
 
