@@ -26,7 +26,7 @@ void check_alert_status(const GroundTruth& truth, const AlertSpec& alert, const 
 }
 
 std::optional<double> find_last_time(const std::vector<EntryReport>& entries,
-                                     std::optional<double> EntryReport::*field) {
+                                     std::optional<double> EntryReport::* field) {
   std::optional<double> last_s;
   for (const EntryReport& entry : entries) {
     if (!entry.exemption.empty()) continue;

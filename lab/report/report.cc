@@ -71,7 +71,7 @@ std::optional<double> compute_quantile(std::vector<double> values, double fracti
 }
 
 std::optional<double> compute_quantile(const std::vector<IncidentReport>& incidents,
-                                       std::optional<double> IncidentReport::*field,
+                                       std::optional<double> IncidentReport::* field,
                                        double fraction) {
   std::vector<double> values;
   for (const IncidentReport& incident : incidents) {

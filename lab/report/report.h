@@ -150,7 +150,7 @@ Result<Report> check_history(const Scenario& scenario, const std::vector<Json>& 
 std::optional<double> compute_quantile(std::vector<double> values, double fraction);
 // Returns the quantile of `field` over the incidents that have it.
 std::optional<double> compute_quantile(const std::vector<IncidentReport>& incidents,
-                                       std::optional<double> IncidentReport::*field,
+                                       std::optional<double> IncidentReport::* field,
                                        double fraction);
 
 Json convert_report(const Report& report);

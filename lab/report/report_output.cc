@@ -194,7 +194,7 @@ std::string format_counts(const char* title, const RequestCounts& counts) {
 }
 
 std::string format_quantiles(const char* title, const Report& report,
-                             std::optional<double> IncidentReport::*field) {
+                             std::optional<double> IncidentReport::* field) {
   if (report.incidents.size() < 2) return "";
   return fmt::format("{} over {} alerts: p50 {}, p99 {}\n", title, report.incidents.size(),
                      format_seconds(compute_quantile(report.incidents, field, 0.5)),

@@ -81,8 +81,9 @@ BackgroundSource::BackgroundSource(const Scenario& scenario, const LinkSpec& lin
 // This is Random::draw_zipf() for the exponent 0.8, without its two calls of std::pow().
 Prefix BackgroundSource::draw_destination() {
   const double root = random_.draw_uniform(1, max_rank_root_);
-  const size_t rank = std::min<size_t>(root * root * root * root * root,
-                                       scenario_.background_destination_count) - 1;
+  const size_t rank =
+      std::min<size_t>(root * root * root * root * root, scenario_.background_destination_count) -
+      1;
   return to_host_prefix(rank < popular_addresses_.size() ? popular_addresses_[rank]
                                                          : derive_address(rank));
 }

@@ -24,9 +24,8 @@ Result<Principal> Authenticator::authenticate(std::string_view authorization,
   if (provider_ == nullptr || token.find('.') == std::string::npos)
     return make_input_error("the bearer token is not valid");
   const auto apply_claims = [&](const Json& claims) {
-    return read_identity(claims, oidc_.name_claim, oidc_.grants).and_then([&](const auto& identity) {
-      return apply_grants(identity, oidc_.grants);
-    });
+    return read_identity(claims, oidc_.name_claim, oidc_.grants)
+        .and_then([&](const auto& identity) { return apply_grants(identity, oidc_.grants); });
   };
   Result<Principal> principal =
       token.starts_with(kSessionTokenPrefix)

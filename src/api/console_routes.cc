@@ -36,7 +36,11 @@ Result<> get_file(Manager&, const ApiCall& call) {
 
 void add_console_routes(std::vector<Route>& routes) {
   // An OpenID provider returns to it with parameters for the console.
-  routes.push_back({.method = "GET", .path = "/", .handle = get_file, .access = Access::kPublic, .ignores_query = true});
+  routes.push_back({.method = "GET",
+                    .path = "/",
+                    .handle = get_file,
+                    .access = Access::kPublic,
+                    .ignores_query = true});
   for (const auto& [path, content] : kContentByPath) {
     routes.push_back({"GET", path, get_file, Access::kPublic});
   }

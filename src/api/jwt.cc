@@ -81,7 +81,8 @@ Result<Jwt> parse_jwt(std::string_view text) {
   BIFROST_ASSIGN(token.header, decode_jwt_part(text.substr(0, header_size)));
   BIFROST_ASSIGN(token.claims, decode_jwt_part(signed_text.substr(header_size + 1)));
   const Json& algorithm = get_field(token.header, "alg");
-  if (!algorithm.is_string() || std::ranges::count(kJwtAlgorithms, algorithm.get<std::string>()) == 0)
+  if (!algorithm.is_string() ||
+      std::ranges::count(kJwtAlgorithms, algorithm.get<std::string>()) == 0)
     return make_input_error("its alg is none of {}", fmt::join(kJwtAlgorithms, ", "));
   if (token.header.contains("crit")) return make_input_error("it has critical header parameters");
   BIFROST_TRY(decode_base64url(token.signature));

@@ -28,8 +28,9 @@ std::string encode_form(const QueryParameters& fields) {
 std::string format_basic_authorization(const std::string& client_id, const std::string& secret) {
   const std::string pair = encode_query_component(client_id) + ":" + encode_query_component(secret);
   std::vector<char> text(sodium_base64_encoded_len(pair.size(), sodium_base64_VARIANT_ORIGINAL));
-  return fmt::format("Basic {}", sodium_bin2base64(text.data(), text.size(), to_byte_span(pair).data(),
-                                                   pair.size(), sodium_base64_VARIANT_ORIGINAL));
+  return fmt::format("Basic {}",
+                     sodium_bin2base64(text.data(), text.size(), to_byte_span(pair).data(),
+                                       pair.size(), sodium_base64_VARIANT_ORIGINAL));
 }
 
 Result<std::string> read_endpoint(const Json& document, const std::string& name) {
@@ -162,7 +163,8 @@ Result<OidcProvider::Metadata> OidcProvider::fetch_metadata() const {
                             quote_text(issuer.is_string() ? issuer.get<std::string>() : ""));
   }
   Metadata metadata;
-  BIFROST_ASSIGN(metadata.authorization_endpoint, read_endpoint(document, "authorization_endpoint"));
+  BIFROST_ASSIGN(metadata.authorization_endpoint,
+                 read_endpoint(document, "authorization_endpoint"));
   BIFROST_ASSIGN(metadata.token_endpoint, read_endpoint(document, "token_endpoint"));
   BIFROST_ASSIGN(const std::string keys_url, read_endpoint(document, "jwks_uri"));
   BIFROST_ASSIGN(const Json key_set, fetch_json(keys_url));
@@ -182,7 +184,8 @@ Result<Json> OidcProvider::fetch_id_token_claims(const AuthorizationCode& code) 
   if (client_secret_.empty()) {
     fields["client_id"] = config_.client_id;
   } else {
-    request.headers["Authorization"] = format_basic_authorization(config_.client_id, client_secret_);
+    request.headers["Authorization"] =
+        format_basic_authorization(config_.client_id, client_secret_);
   }
   request.body = encode_form(fields);
   BIFROST_ASSIGN(const Json response, fetch_json(metadata->token_endpoint, std::move(request)));
@@ -216,9 +219,10 @@ Result<Json> OidcProvider::fetch_json(const std::string& url, HttpRequest reques
   Result<Json> body = parse_json_object(response.body);
   if (response.status == 200 && body) return body;
   const Json cause = body ? get_field(*body, "error") : Json();
-  return make_error(response.status / 100 == 4 ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable,
-                    "{} answered {} with {}", url, response.status,
-                    cause.is_string() ? quote_text(cause.get<std::string>()) : "an unexpected body");
+  return make_error(
+      response.status / 100 == 4 ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable,
+      "{} answered {} with {}", url, response.status,
+      cause.is_string() ? quote_text(cause.get<std::string>()) : "an unexpected body");
 }
 
 }  // namespace bifrost

@@ -18,8 +18,8 @@ struct OidcProviderConfig {
   std::string client_id;
   std::filesystem::path client_secret_file;  // Empty for a public client.
   std::filesystem::path ca_file;
-  std::string audience;  // Of bearer tokens.
-  std::string scope;     // Of the authorization request.
+  std::string audience;                  // Of bearer tokens.
+  std::string scope;                     // Of the authorization request.
   Duration key_refresh_interval = 5min;  // Bounds the life of a key that the provider has removed.
   Duration min_key_refresh_interval = 2s;
 };

@@ -27,8 +27,10 @@ ApiReply conceal_error_details(ApiReply reply) {
       if (response.status != 409 && response.status < 500) return response;
       const std::string code = Json::parse(response.body).at("error").at("code");
       const char* message = "the manager cannot complete the request now; repeat it";
-      if (code == "conflict") message = "a later change supersedes this one; send it again if it still applies";
-      if (code == "unconfirmed") message = "the change is applied, but not confirmed, so a failure can undo it";
+      if (code == "conflict")
+        message = "a later change supersedes this one; send it again if it still applies";
+      if (code == "unconfirmed")
+        message = "the change is applied, but not confirmed, so a failure can undo it";
       return make_error_response(response.status, code, message);
     });
   });

@@ -70,7 +70,8 @@ Result<Json> create_session(Manager& manager, const ApiCall& call, const Json& c
 
 Result<> sign_in(Manager& manager, const ApiCall& call) {
   OidcProvider* provider = call.authenticator->get_provider();
-  if (provider == nullptr) return make_error(ErrorCode::kNotFound, "this manager has no [api.oidc]");
+  if (provider == nullptr)
+    return make_error(ErrorCode::kNotFound, "this manager has no [api.oidc]");
   BIFROST_ASSIGN(AuthorizationCode code, parse_sign_in_request(call.body));
   const auto send_session = [&manager, call](const Result<Json>& claims) {
     const Result<Json> session =

@@ -1,6 +1,6 @@
 // The bearer token that a sign-in returns. The member's signing key signs it, so every replica
-// accepts it at once, also after a restart and while the provider is down. It holds claims and not a
-// role, so a change of the grants applies to existing sessions.
+// accepts it at once, also after a restart and while the provider is down. It holds claims and not
+// a role, so a change of the grants applies to existing sessions.
 #pragma once
 
 #include "api/oidc_grants.h"

@@ -24,7 +24,7 @@ std::string to_string(TokenRole role);
 struct Principal {
   std::string name;
   TokenRole role = TokenRole::kReadOnly;
-  std::shared_ptr<const AccessScope> scope;  // Null: the whole member.
+  std::shared_ptr<const AccessScope> scope;       // Null: the whole member.
   std::optional<uint64_t> session_start_time_us;  // Only for a session.
 };
 

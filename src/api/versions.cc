@@ -37,8 +37,10 @@ Result<std::optional<Version>> read_request_version(const RegisterStore& registe
   }
   BIFROST_TRY(registers.check_version(*version));
   // Each change could otherwise move the member's versions further ahead of its clocks.
-  if (call.token.scope && from_unix_ms(version->time_us / 1000) > clock.wall_now() + 2 * kMaxClockSkew)
-    return make_input_error("If-Match is ahead of this manager's clock; send the request without it");
+  if (call.token.scope &&
+      from_unix_ms(version->time_us / 1000) > clock.wall_now() + 2 * kMaxClockSkew)
+    return make_input_error(
+        "If-Match is ahead of this manager's clock; send the request without it");
   return version;
 }
 

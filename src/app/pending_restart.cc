@@ -12,9 +12,9 @@ namespace bifrost {
 bool is_reloaded_setting(Role role, std::string_view name) {
   if (role == Role::kProbe) return name == "inputs" || name == "links";
   if (role == Role::kEnforcer) return name == "dataplane.links";
-  constexpr auto kNames =
-      std::to_array<std::string_view>({"api.tokens", "api.oidc.grants", "policy", "prefixes", "verdict_policy",
-                                       "links", "probes", "enforcers", "flows.exporters"});
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"api.tokens", "api.oidc.grants", "policy", "prefixes", "verdict_policy", "links", "probes",
+       "enforcers", "flows.exporters"});
   return std::ranges::any_of(kNames, [&](std::string_view reloaded) {
     return name == reloaded || name.starts_with(fmt::format("{}.", reloaded));
   });

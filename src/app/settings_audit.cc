@@ -46,7 +46,8 @@ std::string get_entry_name(const toml::table& entry, size_t index) {
   return std::to_string(index + 1);
 }
 
-void add_audited_values(const std::string& name, const toml::node& node, AuditedSettings& settings) {
+void add_audited_values(const std::string& name, const toml::node& node,
+                        AuditedSettings& settings) {
   if (const toml::table* table = node.as_table()) {
     for (const auto& [key, value] : *table)
       add_audited_values(name + "." + normalize_text(key.str()), value, settings);

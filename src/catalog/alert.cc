@@ -18,7 +18,7 @@ std::optional<Alert> decode_alert(const wire::IncidentEvent::Opened& message,
               .infers_vector = message.infers_vector(),
               .actor = actor,
               .is_from_webhook = message.is_from_webhook(),
-.is_scoped = message.is_scoped()};
+              .is_scoped = message.is_scoped()};
   alert.dominant_vectors.assign(message.dominant_vectors().begin(),
                                 message.dominant_vectors().end());
   if (message.has_observed_pps()) alert.observed_rate = PacketRate{message.observed_pps()};

@@ -27,7 +27,7 @@ void widen_prefixes(std::vector<Prefix>& prefixes, size_t max_count) {
 // Returns `setting` of the longest entry that contains `destination` and has it.
 template <typename T>
 std::optional<T> find_setting(std::span<const PrefixSettings> entries, const Prefix& destination,
-                              std::optional<T> PrefixSettings::*setting) {
+                              std::optional<T> PrefixSettings::* setting) {
   const PrefixSettings* longest = nullptr;
   for (const PrefixSettings& entry : entries) {
     if (entry.*setting && entry.prefix.contains(destination) &&

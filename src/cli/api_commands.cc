@@ -21,8 +21,8 @@ Result<std::string> make_target(std::string path, const OperatorArguments& argum
   return path;
 }
 
-Result<CommandOutput> fetch_report(const OperatorArgumentsPointer& arguments, const char* path, const std::string& default_format,
-                                   ApiClient& client) {
+Result<CommandOutput> fetch_report(const OperatorArgumentsPointer& arguments, const char* path,
+                                   const std::string& default_format, ApiClient& client) {
   std::string format = arguments->report_format.empty() ? default_format : arguments->report_format;
   if (arguments->common.prints_json) format = "json";
   arguments->query["format"] = format;
@@ -104,16 +104,20 @@ ApiCommand make_request_command(const OperatorArgumentsPointer& arguments, const
 }
 
 void add_time_options(CLI::App& command, OperatorArguments& arguments) {
-  add_query_option(command, "since", "A date, an RFC 3339 time, or an age such as 24h or 7d", arguments)
+  add_query_option(command, "since", "A date, an RFC 3339 time, or an age such as 24h or 7d",
+                   arguments)
       ->type_name("TIME");
-  add_query_option(command, "until", "The same; a date includes that day", arguments)->type_name("TIME");
+  add_query_option(command, "until", "The same; a date includes that day", arguments)
+      ->type_name("TIME");
 }
 
-CLI::App& add_report_command(CLI::App& group, const std::string& name, const std::string& description,
+CLI::App& add_report_command(CLI::App& group, const std::string& name,
+                             const std::string& description,
                              const OperatorArgumentsPointer& arguments, const char* path,
                              const std::vector<std::string>& formats) {
-  CLI::App& command = add_api_command(group, name, description, arguments,
-                                      std::bind_front(fetch_report, arguments, path, formats.front()));
+  CLI::App& command =
+      add_api_command(group, name, description, arguments,
+                      std::bind_front(fetch_report, arguments, path, formats.front()));
   command.add_option("--format", arguments->report_format)
       ->default_str(formats.front())
       ->transform(make_choice_validator(formats))

@@ -199,23 +199,24 @@ void IncidentService::reply_to_change(const Result<>& result, const std::string&
   if (!result) return post_change_result(loop_, std::move(on_done), tl::unexpected(result.error()));
   if (!on_done) return;
   store_.confirm_changes([this, id, on_done](const Result<Durability>& durability) {
-    on_done(store_.find_incident(id).and_then([&](const IncidentRecord* incident)
-                                                  -> Result<IncidentChange> {
-      IncidentView view = build_incident_view(store_, supervisor_, *incident, false);
-      if (view.is_closing) {
-        return make_error(ErrorCode::kUnavailable,
-                          "the limits of incident {} are being withdrawn, but this replica "
-                          "could not store the close: {}",
-                          incident->id,
-                          durability ? "its disk is behind" : durability.error().message);
-      }
-      if (!durability) {
-        return make_error(durability.error().code,
-                          "the change of incident {} is applied, but not stored here: {}",
-                          incident->id, durability.error().message);
-      }
-      return IncidentChange{std::move(view), false, durability->copy_count, durability->outcome};
-    }));
+    on_done(store_.find_incident(id).and_then(
+        [&](const IncidentRecord* incident) -> Result<IncidentChange> {
+          IncidentView view = build_incident_view(store_, supervisor_, *incident, false);
+          if (view.is_closing) {
+            return make_error(ErrorCode::kUnavailable,
+                              "the limits of incident {} are being withdrawn, but this replica "
+                              "could not store the close: {}",
+                              incident->id,
+                              durability ? "its disk is behind" : durability.error().message);
+          }
+          if (!durability) {
+            return make_error(durability.error().code,
+                              "the change of incident {} is applied, but not stored here: {}",
+                              incident->id, durability.error().message);
+          }
+          return IncidentChange{std::move(view), false, durability->copy_count,
+                                durability->outcome};
+        }));
   });
 }
 

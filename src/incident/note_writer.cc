@@ -23,8 +23,8 @@ const wire::IncidentNote* find_original_note(const IncidentRecord& record,
 }
 
 Result<> check_note_count(const IncidentRecord& record) {
-  const auto count = std::ranges::count(record.notes | std::views::values, false,
-                                        &wire::IncidentNote::is_scoped);
+  const auto count =
+      std::ranges::count(record.notes | std::views::values, false, &wire::IncidentNote::is_scoped);
   if (std::cmp_less(count, kMaxNoteCount)) return {};
   return make_input_error("incident {} already has {} notes", record.id, kMaxNoteCount);
 }

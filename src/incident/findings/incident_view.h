@@ -57,7 +57,7 @@ struct IncidentView {
   wire::IncidentFindings findings;
   std::vector<UnreachedMember> unreached;
   std::vector<RatePoint> rate_history;  // Oldest first. Empty in a list of incidents.
-  TargetTimelines timelines;  // Likewise.
+  TargetTimelines timelines;            // Likewise.
 
   bool is_open() const { return !closed_at; }
 };
@@ -65,9 +65,9 @@ struct IncidentView {
 // The outcome of a durable change.
 struct IncidentChange {
   IncidentView incident;
-  bool is_new = false;   // An alert opened the incident instead of merging into an open one.
-  int copy_count = 0;    // Replicas that hold the change and all earlier ones.
-  WriteOutcome outcome;  // Whether a majority of the managers and enforcers hold it.
+  bool is_new = false;    // An alert opened the incident instead of merging into an open one.
+  int copy_count = 0;     // Replicas that hold the change and all earlier ones.
+  WriteOutcome outcome;   // Whether a majority of the managers and enforcers hold it.
   std::string record_id;  // Of the record that an alert opened or joined.
 };
 

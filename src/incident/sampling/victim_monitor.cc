@@ -153,9 +153,11 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
 bool VictimMonitor::covers_history(const Survey& outbound) const {
   const Duration age = loop_.now() - start_time_;
   return failure_time_ < start_time_ && !had_inbound_surplus_ &&
-         std::ranges::all_of(outbound.responses | std::views::values, [&](const auto& response) {
-           return 1ms * response.rates().counted_ms() + kMaxUncountedDuration >= age;
-         });
+         std::ranges::all_of(
+             outbound.responses | std::views::values,
+             [&](const auto& response) {
+               return 1ms * response.rates().counted_ms() + kMaxUncountedDuration >= age;
+             });
 }
 
 // A SYN proxy or a filter inside the member hides a flood from the outbound probes. The check

@@ -249,9 +249,8 @@ class MemberFixture : public testing::Test {
   // Returns the live leases, and whether the list is complete.
   std::pair<std::vector<wire::LeaseStatus>, bool> fetch_leases() {
     return wait_for_result<std::pair<std::vector<wire::LeaseStatus>, bool>>([&](auto on_done) {
-      get_service().fetch_leases([=](auto leases, bool is_complete) {
-        on_done({std::move(leases), is_complete});
-      });
+      get_service().fetch_leases(
+          [=](auto leases, bool is_complete) { on_done({std::move(leases), is_complete}); });
     });
   }
 
