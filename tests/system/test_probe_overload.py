@@ -76,8 +76,13 @@ def test_overloaded_probe_reports_its_gap_and_the_entries_are_limited(network, c
     wait_until(lambda: set(network.list_limited_links()) == {"east", "west"}, 10, "both limits")
     member, link = config_name.split("/probe-")
     assert read_metrics(network, member)["bifrost_probe_overload_drops_total"] > EAST_PPS / 10
-    probe = network.get_links(member)[link]
-    assert any("faster than they are read" in warning for warning in probe["warnings"])
+
+    def has_warning():
+        warnings = network.get_links(member)[link]["warnings"]
+        return any("faster than they are read" in warning for warning in warnings)
+
+    # The warning arrives with the probe's next status, which it sends once a second.
+    wait_until(has_warning, 2, "the warning")
 
     readings = []
     for _ in range(12):  # Longer than a fallback's delay.
