@@ -105,6 +105,11 @@ its grace period, or revoke a key that a member of 3ceab89 still needs. Before i
 and keeps the old key while one lacks it. The old node certificates are revoked at the end of the grace period: a list in `ca.crt` would
 spread from the first reloaded node and disconnect the others.
 
+The first version looked only at the members that answered. With the one member of 3ceab89 down and the victim's managers restarted, it
+revoked the roster's key, and that member then refused every request for good. A member now counts as old until it answers otherwise. That evidence
+is not stored, so a restart or a lost disk can only delay the switch. The cost is that one unreachable member delays the revocation of an exposed
+key until the roster changes. Keys that the roster does not list are revoked without a survey, because 3ceab89 never accepted them.
+
 An exposed CA still needs the signers, because its thief could sign any successor.
 
 ## Packaging

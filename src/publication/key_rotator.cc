@@ -7,7 +7,8 @@
 namespace bifrost {
 namespace {
 
-constexpr Duration kReleaseCheckInterval = 60s;
+constexpr Duration kMinReleaseCheckInterval = 1s;
+constexpr Duration kMaxReleaseCheckInterval = 60s;
 
 }  // namespace
 
@@ -27,6 +28,8 @@ void KeyRotator::start_rotation() {
   if (rotation && rotation_ && rotation->new_key == rotation_->new_key) return;
   rotation_ = rotation;
   key_timer_.cancel();
+  ready_members_.clear();
+  check_interval_ = kMinReleaseCheckInterval;
   clear_warning("key_rotation");
   if (!rotation_) return certificate_timer_.cancel();
   publish_keys(rotation_->addition);
@@ -44,30 +47,59 @@ void KeyRotator::start_rotation() {
 
 // A member of an earlier release would refuse this member's requests and answers.
 void KeyRotator::switch_key_if_supported() {
+  if (!revokes_valid_roster_key()) return switch_key();
   survey_.fetch_versions([this, rotation = rotation_](const MemberVersions& versions) {
     if (rotation != rotation_) return;
-    const auto old_member = std::ranges::find_if(
-        versions.answers, [](const auto& answer) { return answer.second.release.empty(); });
-    if (old_member != versions.answers.end() && !is_new_key_in_roster()) {
-      set_warning("key_rotation",
-                  fmt::format("the previous signing key stays in use, because the release of {} "
-                              "knows only the roster's keys; send member.toml to the roster's "
-                              "maintainer, or wait for that member's upgrade",
-                              old_member->first));
-      key_timer_ = loop_.schedule(kReleaseCheckInterval, [this] { switch_key_if_supported(); });
-      return;
-    }
-    clear_warning("key_rotation");
-    loader_.prefer_signing_key(rotation_->new_key);
-    key_timer_ = loop_.schedule(rotation_->grace_period / 2,
-                                [this] { publish_keys(rotation_->revocation); });
+    const std::optional<std::string> reason = find_deferral_reason(versions);
+    if (!reason) return switch_key();
+    set_warning("key_rotation",
+                fmt::format("the previous signing key stays in use, because {}; send member.toml "
+                            "to the roster's maintainer, or wait for that member",
+                            *reason));
+    key_timer_ = loop_.schedule(check_interval_, [this] { switch_key_if_supported(); });
+    check_interval_ = std::min(2 * check_interval_, kMaxReleaseCheckInterval);
   });
 }
 
-bool KeyRotator::is_new_key_in_roster() const {
+void KeyRotator::switch_key() {
+  clear_warning("key_rotation");
+  loader_.prefer_signing_key(rotation_->new_key);
+  key_timer_ =
+      loop_.schedule(rotation_->grace_period / 2, [this] { publish_keys(rotation_->revocation); });
+}
+
+// Updates `ready_members_` from `versions`. Returns nullopt if it contains every member.
+std::optional<std::string> KeyRotator::find_deferral_reason(const MemberVersions& versions) {
   const auto roster = loader_.get_holder().get_base();
-  const Member* member = roster->find_member(exchange_.get_local_node().asn);
-  return member != nullptr && std::ranges::count(member->signing_keys, rotation_->new_key) > 0;
+  const bool is_new_key_listed = has_own_key(*roster, rotation_->new_key);
+  std::optional<std::string> reason;
+  for (const MemberFailure& failure : versions.failures) {
+    if (!ready_members_.contains(failure.asn))
+      reason = fmt::format("{} has not reported its release", failure.asn);
+  }
+  for (const auto& [asn, answer] : versions.answers) {
+    if (!answer.release.empty() ||
+        (is_new_key_listed && answer.roster_version >= roster->get_version())) {
+      ready_members_.insert(asn);
+    } else {
+      ready_members_.erase(asn);
+      reason = fmt::format("the release of {} knows only the roster's keys", asn);
+    }
+  }
+  return reason;
+}
+
+// An earlier release accepts only the roster's keys, so no member can depend on another key.
+bool KeyRotator::revokes_valid_roster_key() const {
+  const RosterHolder& holder = loader_.get_holder();
+  return std::ranges::any_of(rotation_->revoked_keys, [&](const PublicKey& key) {
+    return has_own_key(*holder.get_base(), key) && has_own_key(*holder.get(), key);
+  });
+}
+
+bool KeyRotator::has_own_key(const Roster& roster, const PublicKey& key) const {
+  const Member* member = roster.find_member(exchange_.get_local_node().asn);
+  return member != nullptr && std::ranges::count(member->signing_keys, key) > 0;
 }
 
 void KeyRotator::publish_keys(const wire::Signed& message) {

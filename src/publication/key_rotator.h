@@ -1,7 +1,10 @@
 // Carries out the rotation that the signing key file describes. It publishes the new key at once,
 // signs with it after half of the grace period, and revokes the earlier signing keys and node
 // certificates at its end. No message is therefore signed with a key that its receiver lacks.
+// A key of the roster stays in use until every member has reported that it accepts the new key.
 #pragma once
+
+#include <set>
 
 #include "publication/publication_exchange.h"
 #include "publication/version_survey.h"
@@ -21,7 +24,10 @@ class KeyRotator {
   void start_rotation();
   void switch_key_if_supported();
   void publish_keys(const wire::Signed& message);
-  bool is_new_key_in_roster() const;
+  void switch_key();
+  std::optional<std::string> find_deferral_reason(const MemberVersions& versions);
+  bool revokes_valid_roster_key() const;
+  bool has_own_key(const Roster& roster, const PublicKey& key) const;
 
   EventLoop& loop_;
   RosterLoader& loader_;
@@ -29,6 +35,9 @@ class KeyRotator {
   VersionSurvey& survey_;
   RevocationHandler revoke_certificates_;
   std::shared_ptr<const KeyRotation> rotation_;
+  // Their latest answer shows that they accept the new key. Empty after a restart.
+  std::set<Asn> ready_members_;
+  Duration check_interval_{};
   Timer key_timer_;
   Timer certificate_timer_;
 };

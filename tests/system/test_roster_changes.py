@@ -72,10 +72,11 @@ def test_node_keys_rotate_at_one_member_and_lock_out_a_copy(alliance):
     run_cli(first.managers[0], "prefix", "add", "10.0.1.0/24")
     wait_for_protected([distant], {"10.0.1.0/24"})
     old_keys = shutil.copytree(first.directory / "manager", alliance.directory / "old-keys")
-    distant.kill()
-    shutil.rmtree(distant.data_directory)
 
     for rotation_count in (1, 2):
+        if rotation_count == 2:  # No member can depend on a key that the roster does not list.
+            distant.kill()
+            shutil.rmtree(distant.data_directory)
         first.run("member rotate-node-keys --grace-s 4")
         first.reload()
         wait_until(lambda: list_signing_changes(neighbor) == [True, False] * rotation_count)
@@ -100,6 +101,41 @@ def test_node_keys_rotate_at_one_member_and_lock_out_a_copy(alliance):
     replica.restart()
     wait_until(lambda: neighbor.get("/v1/status")["neighbors"][1]["connected"])
     wait_until(lambda: list_versions(neighbor) == [None, 3, 3])
+
+
+@pytest.mark.parametrize("is_previous_release", [False, True])
+def test_signing_key_stays_in_use_until_every_member_has_answered(alliance, is_previous_release):
+    if is_previous_release and not PREVIOUS_BIN:
+        pytest.skip("needs scripts/test-upgrade")
+    options = {"bin_directory": Path(PREVIOUS_BIN).resolve()} if is_previous_release else {}
+    first = alliance.add_member()
+    neighbor = alliance.add_member().managers[0]
+    distant = alliance.add_member(**options).managers[0]
+    alliance.start()
+    alliance.wait_until_ready()
+    manager = first.managers[0]
+
+    def wait_for_warning(text):
+        wait_until(lambda: text in str(manager.get("/v1/status")["warnings"]))
+
+    distant.kill()
+    first.run("member rotate-node-keys --grace-s 2")
+    first.reload()
+    wait_for_warning("AS64514 has not reported its release")
+    manager.kill()
+    shutil.rmtree(manager.data_directory)
+    manager.restart()
+    wait_for_warning("AS64514 has not reported its release")
+    wait_until(lambda: "revoked_certificates" in str(list_changes(manager, "keys_changed")))
+    assert list_signing_changes(neighbor) == [True]
+
+    distant.restart()
+    if is_previous_release:
+        wait_for_warning("the release of AS64514 knows only the roster's keys")
+    else:
+        wait_until(lambda: list_signing_changes(neighbor) == [True, False])
+        assert "previous signing key" not in str(manager.get("/v1/status")["warnings"])
+    wait_until(lambda: list_versions(manager) == [3] * 3)
 
 
 def test_link_is_added_and_removed_without_a_restart(alliance):
