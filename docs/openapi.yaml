@@ -817,6 +817,10 @@ components:
               valid_count: {type: integer}
               invalid_count: {type: integer}
               source_counts: {type: object, additionalProperties: {type: integer}}
+              not_published:
+                type: array
+                items: {type: string}
+                description: Only after a PATCH, and only if there are any. The prefixes in `withdraw` that the API had not published.
               rpki:
                 type: [object, "null"]
                 description: Null without a configured cache.

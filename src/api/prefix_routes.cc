@@ -36,24 +36,41 @@ Json convert_validation_inputs(const PublicationService& service) {
   return json;
 }
 
+struct Withdrawal {
+  std::vector<Prefix> prefixes;  // Sorted.
+  ChunkList previous_chunks;     // The API's publication before the request.
+};
+
+std::vector<Prefix> list_unpublished_prefixes(const Withdrawal& withdrawal) {
+  std::vector<Prefix> unpublished;
+  std::ranges::set_difference(withdrawal.prefixes, join_chunks(withdrawal.previous_chunks),
+                              std::back_inserter(unpublished));
+  return unpublished;
+}
+
 void send_prefixes(const PublicationService& service, Asn asn, PrefixSelection selection,
-                   const ApiReply& reply) {
+                   const ApiReply& reply, Withdrawal withdrawal = {}) {
   Result<PrefixSnapshot> snapshot = service.take_snapshot(asn);
   if (!snapshot) return reply.send_error(snapshot.error());
   const auto page = std::make_shared<PrefixListingPage>();
-  const auto build_response = [page, asn, inputs = convert_validation_inputs(service)] {
+  const auto unpublished = std::make_shared<std::vector<Prefix>>();
+  const auto build_response = [page, unpublished, asn,
+                               inputs = convert_validation_inputs(service)] {
     Json json = {{"asn", asn.value},
                  {"prefixes", convert_all(page->entries, convert_prefix_entry)},
                  {"next", page->has_more ? Json(to_string(page->entries.back().prefix)) : Json()},
                  {"valid_count", page->valid_count},
                  {"invalid_count", page->invalid_count},
                  {"source_counts", page->source_counts}};
+    for (const Prefix& prefix : *unpublished) json["not_published"].push_back(to_string(prefix));
     json.update(inputs);
     return make_json_response(json);
   };
   service.get_environment().run_in_background(
-      [page, snapshot = std::move(*snapshot), selection = std::move(selection)] {
+      [page, unpublished, snapshot = std::move(*snapshot), selection = std::move(selection),
+       withdrawal = std::move(withdrawal)] {
         *page = list_prefixes(snapshot, selection);
+        if (!withdrawal.prefixes.empty()) *unpublished = list_unpublished_prefixes(withdrawal);
       },
       [reply, build_response] { reply.send(build_response); });
 }
@@ -105,14 +122,16 @@ Result<Version> choose_version(Manager& manager, const ApiCall& call) {
 
 // Replies with the selected prefixes once the change is stored and this manager applies it.
 RegisterStore::WriteCallback make_prefix_reply(PublicationService& service,
-                                               PrefixSelection selection, const ApiReply& reply) {
-  return [&service, selection = std::move(selection), reply](const Result<WriteOutcome>& outcome) {
+                                               PrefixSelection selection, const ApiReply& reply,
+                                               Withdrawal withdrawal = {}) {
+  return [&service, selection = std::move(selection), reply,
+          withdrawal = std::move(withdrawal)](const Result<WriteOutcome>& outcome) {
     if (!outcome) return reply.send_error(outcome.error());
-    service.wait_until_applied([&service, selection, reply, outcome = *outcome] {
+    service.wait_until_applied([&service, selection, reply, withdrawal, outcome = *outcome] {
       if (!outcome.is_confirmed())
         return reply.send([outcome] { return make_unconfirmed_response("the change", outcome); });
       send_prefixes(service, service.get_environment().transport.get_local_node().asn, selection,
-                    reply);
+                    reply, withdrawal);
     });
   };
 }
@@ -137,8 +156,12 @@ Result<> change_prefixes(Manager& manager, const ApiCall& call) {
   if (const auto repeated = std::ranges::adjacent_find(named); repeated != named.end())
     return make_input_error("{} is in both add and withdraw", *repeated);
   BIFROST_ASSIGN(const Version version, choose_version(manager, call));
+  BIFROST_ASSIGN(PrefixSnapshot snapshot,
+                 service->take_snapshot(manager.get_transport().get_local_node().asn));
   BIFROST_TRY(service->get_api_prefixes().change_prefixes(
-      version, added, withdrawn, make_prefix_reply(*service, {std::move(named)}, call.reply)));
+      version, added, withdrawn,
+      make_prefix_reply(*service, {std::move(named)}, call.reply,
+                        {withdrawn, snapshot.sources[std::string(kApiSource)]})));
   service->get_audit().record_changes("prefixes_changed", describe_prefix_changes(added, withdrawn),
                                       call.token.name);
   return {};

@@ -1,5 +1,7 @@
 #include "cli/membership_commands.h"
 
+#include <set>
+
 #include "cli/api_commands.h"
 #include "common/address.h"
 #include "common/files.h"
@@ -56,6 +58,24 @@ Document describe_prefixes(const Json& response) {
   return document;
 }
 
+Document describe_withdrawal(const Json& response) {
+  const auto unpublished = response.value("not_published", std::set<std::string>());
+  Document document = describe_prefixes(response);
+  for (const Json& entry : response.at("prefixes")) {
+    const std::string prefix = entry.at("prefix");
+    std::string text = prefix + (unpublished.contains(prefix)
+                                     ? " was not published by `add` or `set`, so nothing changed."
+                                     : " is withdrawn.");
+    if (entry.at("protected")) {
+      text += entry.at("validated_by").is_null()
+                  ? " It stays protected by a prefix that contains it; see `bifrost prefix list`."
+                  : " It stays protected by: " + join_json_strings(entry.at("sources")) + ".";
+    }
+    document.push_back({.paragraph = std::move(text)});
+  }
+  return document;
+}
+
 // A line has one prefix, and "#" starts a comment.
 Result<Json> read_prefix_file(const std::string& name) {
   BIFROST_ASSIGN(const std::string content, read_file(name == "-" ? "/dev/stdin" : name));
@@ -102,12 +122,12 @@ void add_prefix_commands(CLI::App& app) {
   CLI::App& group = *app.add_subcommand("prefix", "Publish the prefixes that this member protects")
                          ->require_subcommand(1);
   const char* path = "/v1/prefixes";
-  for (const auto& [name, help] :
-       {std::pair("add", "Publish prefixes"),
-        {"withdraw", "Withdraw prefixes that `add` or `set` published"}}) {
+  for (const auto& [name, help, describe_response] :
+       {std::tuple("add", "Publish prefixes", &describe_prefixes),
+        {"withdraw", "Withdraw prefixes that `add` or `set` published", &describe_withdrawal}}) {
     CLI::App& command =
         add_api_command(group, name, help, arguments,
-                        make_request_command(arguments, "PATCH", path, describe_prefixes));
+                        make_request_command(arguments, "PATCH", path, describe_response));
     add_body_option<std::vector<std::string>>(command, "prefixes", name, "Prefixes or addresses",
                                               *arguments)
         ->delimiter(',')

@@ -7,6 +7,7 @@
 #include "onboarding/file_changes.h"
 #include "onboarding/member_layout.h"
 #include "onboarding/member_setup.h"
+#include "roster/roster_file.h"
 
 namespace bifrost {
 namespace {
@@ -45,6 +46,23 @@ Result<std::string> format_token_table(const TokenArguments& arguments, const st
                              fmt::join(prefixes, ", "), fmt::gmtime(std::time(nullptr)));
 }
 
+// Not an error, because only a running manager knows the published prefixes.
+Result<> report_unlisted_prefixes(const TokenArguments& arguments) {
+  const auto member_file = std::filesystem::path(arguments.directory) / kMemberFile;
+  const Result<Member> member = read_member_file(member_file);
+  if (!member) return {};  // A manager's host does not need this file.
+  for (const std::string& text : arguments.prefixes) {
+    BIFROST_ASSIGN(const Prefix prefix, parse_prefix(text));
+    const auto contains_prefix = [&](const Prefix& listed) { return listed.contains(prefix); };
+    if (std::ranges::any_of(member->prefixes, contains_prefix)) continue;
+    fmt::print(stderr,
+               "warning: {} is not inside a prefix of {}; the token can alert only for addresses "
+               "that `bifrost prefix list` shows as protected\n",
+               prefix, member_file.native());
+  }
+  return {};
+}
+
 Result<> add_token(const TokenArguments& arguments) {
   BIFROST_TRY(validate_name(arguments.name));
   const std::filesystem::path directory = arguments.directory;
@@ -63,7 +81,7 @@ Result<> add_token(const TokenArguments& arguments) {
   BIFROST_TRY(write_changes(changes));
   for (const FileChange& change : changes) fmt::print("wrote {}\n", change.path.native());
   fmt::print("Copy the files to the managers' hosts, then: systemctl reload 'bifrost-*'\n");
-  return {};
+  return report_unlisted_prefixes(arguments);
 }
 
 }  // namespace

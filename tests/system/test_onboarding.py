@@ -252,6 +252,14 @@ def test_node_keys_rotate_before_and_after_a_rotation_of_the_ca(workspace):
             workspace.run("config check a")
 
 
+def test_token_add_warns_about_a_prefix_outside_the_member(workspace):
+    arguments = "token add red -d b --prefix 10.0.0.0/8,198.18.1.1".split()
+    result = run_program("bifrost", *arguments, cwd=workspace.directory)
+    assert result.returncode == 0
+    assert "warning: 10.0.0.0/8 is not inside a prefix of b/member.toml" in result.stderr
+    assert "198.18.1.1" not in result.stderr
+
+
 def test_config_check_names_the_cause(workspace):
     for name, old, new, expected_error in [
         ("a/enforcer.toml", "# metrics_listen", "metrics", 'enforcer.toml:6: unknown setting "met'),

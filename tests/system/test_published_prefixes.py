@@ -172,6 +172,24 @@ def test_list_survives_failed_replicas_and_caches(alliance, tmp_path):
     assert "RTR Socket" not in host.read_log()
 
 
+def test_withdrawal_reports_its_effect_on_each_prefix(alliance):
+    manager = alliance.add_member(options="--grant 10.0.0.0/8").managers[0]
+    alliance.start()
+    alliance.wait_until_ready()
+    run_cli(manager, "prefix", "add", "10.0.1.0/24,10.0.1.128/25,10.0.2.0/24")
+    unchanged = "was not published by `add` or `set`, so nothing changed."
+    covered = "It stays protected by a prefix that contains it; see `bifrost prefix list`."
+    for prefix, expected_text in [
+        ("10.0.3.0/24", unchanged),
+        ("10.0.1.0/25", f"{unchanged} {covered}"),
+        ("10.0.1.128/25", f"is withdrawn. {covered}"),
+        ("10.0.2.0/24", "is withdrawn."),
+    ]:
+        output = " ".join(run_cli(manager, "prefix", "withdraw", prefix).split())
+        assert output.endswith(f"{prefix} {expected_text}")
+    assert list_protected(manager) == {"10.0.1.0/24"}
+
+
 @pytest.mark.parametrize("other_count", [0, 40_000])
 def test_own_probe_detects_a_flood_on_a_published_prefix(alliance, other_count):
     member = alliance.add_member(options="--grant 10.0.0.0/8,198.19.0.0/16")
