@@ -103,7 +103,8 @@ std::string render_markdown(const Document& document) {
   std::string text;
   for (const Section& section : document) {
     if (is_empty(section)) continue;
-    text += fmt::format("{} {}\n", text.empty() ? "#" : "\n##", escape_markdown(section.title));
+    if (!section.title.empty())
+      text += fmt::format("{} {}\n", text.empty() ? "#" : "\n##", escape_markdown(section.title));
     if (!section.paragraph.empty())
       text += fmt::format("\n{}\n", escape_markdown(section.paragraph));
     if (!section.properties.empty()) text += '\n';

@@ -68,6 +68,11 @@ TEST(IncidentReportTest, KeepsMembersTextAsText) {
   EXPECT_THAT(serialize_json(incident), HasSubstr(R"(\n\u001b[2J\u009b\ufffd")"));
 }
 
+TEST(IncidentReportTest, SectionWithoutATitleHasNoMarkdownHeading) {
+  EXPECT_EQ(render_markdown({{.title = "A", .paragraph = "b"}, {.paragraph = "c"}}),
+            "# A\n\nb\n\nc\n");
+}
+
 TEST(IncidentJsonTest, ShowsVerdictsAndImpliesThoseOfEarlierReleases) {
   IncidentView view;
   view.findings.add_ingress();
