@@ -68,6 +68,7 @@ RequestTracer* ReflectionController::add_tracer(uint16_t port) {
                                            .is_overloaded = is_overloaded_,
                                            .on_answers =
                                                [this](const RequestOutcome& outcome) {
+                                                 record_refusals(outcome.unreached);
                                                  for (const auto& [asn, report] : outcome.reports)
                                                    leases_->record_report(asn, report,
                                                                           outcome.query_time);
@@ -118,6 +119,14 @@ void ReflectionController::record_reports(const RoundOutcome& outcome) {
     get_lease_controller().record_report(asn, report, outcome.query_time);
   }
   if (has_lease) reconcile_limits();
+}
+
+// Such a member sends no report, so only the answer to an order shows whether it keeps its leases.
+void ReflectionController::record_refusals(const std::vector<UnreachedMember>& unreached) {
+  for (const UnreachedMember& member : unreached) {
+    if (member.failure && member.failure->reason == wire::FAILURE_REASON_REFUSED)
+      leases_->record_query_refusal(member.asn);
+  }
 }
 
 // A lift for the link's other traffic applies to the requests too, but an order does not.

@@ -48,6 +48,7 @@ class ReflectionController {
   wire::Reflection::Action select_action(const LimitKey& key, const RequestEntry& entry) const;
   DesiredLimit build_limit(const LimitKey& key, const RequestEntry& entry) const;
   void log_entry(const LimitKey& key, const RequestEntry& entry, wire::Reflection::Action action);
+  void record_refusals(const std::vector<UnreachedMember>& unreached);
   void reconcile_limits();
 
   const DriverEnvironment& environment_;

@@ -306,6 +306,33 @@ TEST_F(ReflectionTest, CloseWithdrawsTheLimitAndKeepsTheName) {
   }
 }
 
+TEST_F(ReflectionTest, LimitOfARemovedPrefixIsNotListedAsActive) {
+  start_alliance();
+  add_forged_requests();
+  alert_victim();
+  run_for(15s);
+  const auto count_active_limits = [&] {
+    const wire::IncidentFindings findings = get_view().findings;
+    return std::ranges::count_if(findings.request_limits(), [](const auto& limit) {
+      return limit.status().state() == wire::LEASE_STATE_ACTIVE;
+    });
+  };
+  ASSERT_EQ(count_active_limits(), 1);
+  for (const char member : {'a', 'b', 'c', 'd'}) {
+    for (const char* name : {"0", "1"}) {
+      RosterHolder& roster = get_roster_holder({get_asn(member), Role::kManager, name});
+      std::vector<Member> members = roster.get()->get_members();
+      members.front().prefixes.clear();
+      roster.set(std::make_shared<Roster>(roster.get()->get_version() + 1, members));
+    }
+  }
+  run_for(6s);
+  ASSERT_THAT(get_request_links(), IsEmpty());
+  EXPECT_EQ(count_active_limits(), 0);
+  run_for(40s);
+  EXPECT_EQ(count_active_limits(), 0);
+}
+
 TEST_F(ReflectionTest, UnprobedExitNeedsAnOrderForTheRequests) {
   unprobed_ends_ = {"a-edge2@a"};
   start_alliance();
