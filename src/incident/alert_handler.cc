@@ -32,6 +32,18 @@ tl::unexpected<Error> make_closed_error(const std::string& id) {
                     id);
 }
 
+// A scoped token may close an incident whose records are all scoped. Its next alert replaces the
+// operator's in the target's register, so only a record preserves that one. The detector needs
+// none, because it repeats its alert after such a close.
+bool needs_unscoped_record(const IncidentCatalog& catalog, const Alert& alert,
+                           const IncidentRecord& covering) {
+  const auto is_unscoped = [](const IncidentRecord* record) {
+    return !record->is_aggregate && !record->alert->value.is_scoped;
+  };
+  return !alert.is_scoped && !is_detector(alert.actor) && covering.alert->value.is_scoped &&
+         std::ranges::none_of(catalog.get_records(*catalog.find_primary(covering.id)), is_unscoped);
+}
+
 }  // namespace
 
 void post_change_result(EventLoop& loop, ChangeCallback on_done, Result<IncidentChange> result) {
@@ -87,8 +99,11 @@ Result<> AlertHandler::admit_alert(const Alert& alert) {
   BIFROST_TRY(validate_rate("observed_pps", alert.observed_rate));
   if (alert.scope) BIFROST_TRY(check_scoped_alert(catalog_, alert, loop_.wall_now()));
   if (!roster->may_protect(context_.local_node.asn, alert.filter.destination)) {
-    return make_error(ErrorCode::kForbidden, "the roster does not let {} protect {}",
-                      context_.local_node.asn, alert.filter.destination);
+    return make_error(
+        ErrorCode::kForbidden,
+        "the roster does not let {} protect {}, and no valid published prefix contains it; "
+        "the operator can check `bifrost prefix list` and publish one with `bifrost prefix add`",
+        context_.local_node.asn, alert.filter.destination);
   }
   if (alert.version) BIFROST_TRY(check_later_close(alert, *alert.version));
   if (!is_detector(alert.actor)) return {};
@@ -135,6 +150,7 @@ Result<> AlertHandler::write_alert(PendingAlert& pending) {
     spdlog::warn("refused the alert for {}: {}", alert.filter, error.value().message);
     return error;
   }
+  if (covering != nullptr && needs_unscoped_record(catalog_, alert, *covering)) covering = nullptr;
   pending.id = covering != nullptr ? covering->id : pending.own_id;
   if (covering != nullptr) {
     join_incident(pending, *covering);

@@ -62,6 +62,9 @@ TEST_F(RemovedPrefixTest, WithdrawalOfAPublishedPrefixEndsItsLimitsAndCounts) {
   const CounterWatcher later_reports("count_reports_total");
   run_for(30s);
   EXPECT_EQ(later_reports.get_increase(), 0);
+  const Result<IncidentChange> refused = submit_alert(make_alert());
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, testing::HasSubstr("bifrost prefix add"));
 }
 
 }  // namespace
