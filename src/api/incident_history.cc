@@ -132,7 +132,10 @@ std::vector<wire::IncidentNote> list_visible_notes(const IncidentCatalog& catalo
   std::vector<wire::IncidentNote> notes;
   for (const IncidentRecord* record : list_root_records(catalog, root)) {
     for (const auto& [id, note] : record->notes) {
-      if (note.is_public() || !token.scope) notes.push_back(note);
+      // An earlier note may be that of the prefix's previous holder.
+      if (!token.scope ||
+          (note.is_public() && from_unix_ms(note.unix_ms()) >= token.scope->history_start_time))
+        notes.push_back(note);
     }
   }
   std::ranges::stable_sort(notes, {}, &wire::IncidentNote::unix_ms);
