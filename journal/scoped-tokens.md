@@ -45,3 +45,10 @@ A part cannot be closed: the wider rule would stay, and the customer would belie
 | A prefix is reassigned, and its new holder reads the old one's notes | `history_since`, which `token add` writes |
 
 What remains: a customer that repeats 16 alerts every second adds 16 audit records a second, and one grant with `prefixes_claim` has only one `history_since` for all customers.
+
+## Lessons
+
+- **A close stores only the whole incident's figures.** A closed part showed its last periodic snapshot, often that of its first second. Each replica
+  now stores a last snapshot of every merged target with another destination. A part without one, which an aggregate served, has unknown rates.
+- **A target's alert register keeps only the latest alert,** so it cannot say whether an operator has alerted a customer's incident. The operator's first
+  such alert therefore gets a record of its own, which merges like a concurrent duplicate and needs no new field.

@@ -6,6 +6,7 @@
 #include "api/timeline.h"
 #include "common/text.h"
 #include "incident/findings/merged_findings.h"
+#include "incident/findings/stored_findings.h"
 #include "manager/manager.h"
 
 namespace bifrost {
@@ -118,15 +119,16 @@ VisibleIncident IncidentReader::read_incident(const IncidentRecord& root) {
 // destinations, so restrict_findings() selects them from those of the whole incident.
 IncidentView IncidentReader::build_part_view(const IncidentRecord& root) {
   IncidentView view = build_view_(root);
+  const auto is_target = [&](const IncidentRecord* record) {
+    return record->closure ? has_final_figures(*record)
+                           : catalog_.find_target(record->id) == record;
+  };
   std::vector<TargetView> parts;
   const std::vector<const IncidentRecord*> records = list_root_records(catalog_, root);
   for (const IncidentRecord* record : records | std::views::drop(1)) {
-    parts.push_back({build_view_(*record), catalog_.find_target(record->id) == record});
+    parts.push_back({build_view_(*record), is_target(record)});
     view.merged_ids.push_back(record->id);
   }
-  const auto is_target = [&](const IncidentRecord* record) {
-    return catalog_.find_target(record->id) == record;
-  };
   merge_target_views(parts, is_target(&root), view);
   view.link_overrides.clear();
 
@@ -141,7 +143,7 @@ IncidentView IncidentReader::build_part_view(const IncidentRecord& root) {
     *view.findings.mutable_redirect() = findings.redirect();
   view.timelines = whole->second.timelines;
   // An aggregate that serves the part counts only the sum of its hosts.
-  if (view.is_open() && std::ranges::none_of(records, is_target)) {
+  if (std::ranges::none_of(records, is_target)) {
     view.findings.set_is_offered_unknown(true);
     view.findings.set_is_delivered_unknown(true);
   }

@@ -118,6 +118,7 @@ def test_customer_sees_only_its_own_incidents_also_within_a_wider_one(start_lab:
     assert_error(response, 403, "forbidden", "part of a wider incident")
     assert_isolation(first, wide_id)
 
+    wait_until(lambda: 0 < get_incident(second)["delivered_pps"] < 100)
     first.kill()
     assert second.request("DELETE", f"/v1/incidents/{wide_id}").status == 200
     assert get_incident(second)["state"] == "closed"
@@ -131,7 +132,9 @@ def test_customer_sees_only_its_own_incidents_also_within_a_wider_one(start_lab:
     for _ in range(4):
         wait_until(is_list_current)
         time.sleep(0.5)
-    assert 0 < get_incident(second)["volumes"]["offered_packets"] < 600 * lab.get_time_s()
+    closed = get_incident(second)
+    assert closed["delivered_pps"] < 350  # The part's first snapshot has the flood's 500 pps.
+    assert 0 < closed["volumes"]["offered_packets"] < 600 * lab.get_time_s()
 
 
 def test_customer_cannot_exhaust_the_member_or_override_its_operator(start_lab: Any) -> None:
@@ -225,6 +228,8 @@ def test_added_token_works_after_a_reload_and_hides_earlier_incidents(
             wait_until(lambda: send_request("GET", "http://127.0.0.1:7480/healthz").status == 200)
             earlier_id = json.loads(run_command(f"alert {VICTIM} --vector udp --json"))["id"]
             run_command(f"incident close {earlier_id}")
+            open_id = json.loads(run_command("alert 198.18.0.2 --vector udp --json"))["id"]
+            run_command(f"incident note {open_id} --public earlier-holder")
             time.sleep(1)  # history_since has whole seconds.
             run_command("token add red -d member", expected_status=2)
             run_command(f"token add red -d member --prefix {RED_PREFIX},2001:db8::/48")
@@ -233,7 +238,11 @@ def test_added_token_works_after_a_reload_and_hides_earlier_incidents(
             wait_until(lambda: "api.tokens[red].prefixes" in run_command("audit"))
             option = "--token-file member/manager/red.token"
             assert f"{RED_PREFIX}, 2001:db8::/48" in run_command(f"whoami {option}")
-            assert "No incidents" in run_command(f"incident list {option}")
+            incidents = json.loads(run_command(f"incident list --json {option}"))["incidents"]
+            assert [incident["id"] for incident in incidents] == [open_id]
+            run_command(f"incident note {open_id} --public later-holder")
+            export = run_command(f"incident export {open_id} {option}")
+            assert "later-holder" in export and "earlier-holder" not in export
             assert "HTTP 404" in run_command(f"incident export {earlier_id} {option}", 1)
             assert "is open" in run_command(f"alert {VICTIM} --vector udp {option}")
             assert "all" in run_command("whoami")

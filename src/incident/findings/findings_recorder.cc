@@ -100,7 +100,12 @@ bool FindingsRecorder::is_snapshot_due(const IncidentRecord& record, IncidentRep
   const bool was_target =
       std::exchange(state.is_target, catalog_.find_target(record.id) == &record);
   const bool is_last_check = was_target && !state.is_target;
-  if (record.closure) return is_last_check && lacks_final_findings(record, replica);
+  // The close has only the whole incident's figures, but a scoped token reads those of its part.
+  if (record.closure) {
+    return is_last_check &&
+           (record.filter.destination != catalog_.find_primary(record.id)->filter.destination ||
+            lacks_final_findings(record, replica));
+  }
   // The first round's limits hide the flood, so a restarted driver could not find its names again.
   const bool has_first_name = state.write_time == state.creation_time &&
                               state.stored.named_links.empty() && replica.get_driver() != nullptr &&

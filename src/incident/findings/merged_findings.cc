@@ -196,6 +196,9 @@ void add_missing_names(const Findings& earlier, Findings& findings) {
 // Probes count before the limits, so two targets whose rules match one flood both count its drops.
 class SharedDropCounter {
  public:
+  // A closed incident lists the rules behind its final figures as withdrawn.
+  explicit SharedDropCounter(bool is_closed) : is_closed_(is_closed) {}
+
   // Adds the rules of one target, after those of the wider targets. Returns the part of their drops
   // that these have counted.
   double add_target(const Findings& findings) {
@@ -203,7 +206,8 @@ class SharedDropCounter {
     double shared_pps = 0;
     for (const Findings::Lease& lease : findings.limits()) {
       std::optional<LimitKey> key = parse_limit_key(lease);
-      if (!key || !has_rule(lease.status().state())) continue;
+      const wire::LeaseState state = lease.status().state();
+      if (!key || !(is_closed_ ? state == wire::LEASE_STATE_WITHDRAWN : has_rule(state))) continue;
       const double dropped_pps =
           std::max(0.0, lease.matched_pps() - lease.status().limit().rate_pps());
       double own_pps = dropped_pps;
@@ -221,6 +225,7 @@ class SharedDropCounter {
   }
 
  private:
+  bool is_closed_;
   std::vector<std::pair<LimitKey, double>> drops_;  // The pps that no later rule shares.
 };
 
@@ -285,7 +290,7 @@ void merge_target_views(std::span<TargetView> parts, bool is_primary_current, In
   double part_total_pps = 0;
   std::map<DirectedLink, UnitedEntry> entries;
   take_entries(findings, &UnitedEntry::primary_pps, entries);
-  SharedDropCounter shared_drops;
+  SharedDropCounter shared_drops(!view.is_open());
   shared_drops.add_target(findings);
   for (auto& [part_view, is_current] : parts) {
     if (!is_current) remove_outdated_findings(part_view);

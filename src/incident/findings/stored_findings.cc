@@ -75,6 +75,23 @@ IncidentView decode_snapshot(const FindingsSnapshot& snapshot) {
   return view;
 }
 
+WallTime get_chart_end_time(const IncidentView& view) {
+  return view.rate_history.empty() ? WallTime::min() : view.rate_history.back().time;
+}
+
+// The rates of one destination must not alternate with those of the whole incident in its chart.
+void add_part_findings(const IncidentRecord& part, IncidentView& view) {
+  const auto is_within_chart = [&](const RatePoint& point) {
+    return point.time <= get_chart_end_time(view) && point.time >= view.rate_history.front().time;
+  };
+  for (const FindingsSnapshot& snapshot :
+       part.snapshots | std::views::values | std::views::reverse) {
+    IncidentView earlier = decode_snapshot(snapshot);
+    std::erase_if(earlier.rate_history, is_within_chart);
+    add_earlier_findings(earlier, view);
+  }
+}
+
 }  // namespace
 
 void store_snapshot(const IncidentView& view, FindingsSnapshot& snapshot) {
@@ -119,20 +136,34 @@ void load_final_findings(const IncidentCatalog& catalog, const IncidentRecord& p
   for (const FindingsSnapshot& snapshot : primary.snapshots | std::views::values) {
     IncidentView other = decode_snapshot(snapshot);
     truncate_rate_history(end_time, other);
-    if (view.findings.round_count() == 0 || is_outdated_by(view, other)) {
+    // A merged record has no findings in a close, so its latest snapshot takes their place.
+    const bool is_newer = closed.findings.round_count() == 0
+                              ? get_chart_end_time(other) >= get_chart_end_time(view)
+                              : is_outdated_by(view, other);
+    if (view.findings.round_count() == 0 || is_newer) {
       load_snapshot(snapshot, view);
       truncate_rate_history(end_time, view);
     }
   }
   add_earlier_findings(closed, view);
   for (const IncidentRecord* record : catalog.get_records(primary)) {
-    add_stored_findings(*record, view);
+    if (record->filter.destination == primary.filter.destination) {
+      add_stored_findings(*record, view);
+    } else {
+      add_part_findings(*record, view);
+    }
   }
   truncate_rate_history(end_time, view);
   LimitHistory history;
   history.merge_history(view.findings);
   history.write_totals(view.findings);
   view.rate_history = thin_rate_history(view.rate_history);
+}
+
+bool has_final_figures(const IncidentRecord& record) {
+  return record.final_state || (!record.snapshots.empty() &&
+                                from_unix_ms(record.snapshots.rbegin()->first.time_us / 1000) >=
+                                    record.closure->value.time);
 }
 
 void truncate_rate_history(WallTime end_time, IncidentView& view) {

@@ -16,6 +16,10 @@ void add_stored_findings(const IncidentRecord& record, IncidentView& view);
 void load_final_findings(const IncidentCatalog& catalog, const IncidentRecord& primary,
                          IncidentView& view);
 
+// False for a closed `record` that another target served at the close, or whose last snapshot is
+// lost.
+bool has_final_figures(const IncidentRecord& record);
+
 // Removes the chart's points after `end_time`.
 void truncate_rate_history(WallTime end_time, IncidentView& view);
 
