@@ -118,6 +118,7 @@ def test_customer_sees_only_its_own_incidents_also_within_a_wider_one(start_lab:
     assert_error(response, 403, "forbidden", "part of a wider incident")
     assert_isolation(first, wide_id)
 
+    wait_until(lambda: get_incident(second)["volumes"])  # They need two of the driver's reports.
     wait_until(lambda: 0 < get_incident(second)["delivered_pps"] < 100)
     first.kill()
     assert second.request("DELETE", f"/v1/incidents/{wide_id}").status == 200
