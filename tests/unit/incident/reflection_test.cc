@@ -89,8 +89,9 @@ class ReflectionTest : public IncidentTest {
     choice.set_link(link);
     choice.set_mode(mode);
     choice.set_selects_requests(true);
-    ASSERT_TRUE(wait_for_change(
-        [&](auto on_done) { get_service().set_link_override(id_, choice, "test", on_done); }));
+    ASSERT_TRUE(wait_for_change([&](auto on_done) {
+      get_service().set_link_override(id_, choice, "test", std::move(on_done));
+    }));
   }
 
   std::string victim_ = "198.18.0.1";
