@@ -141,6 +141,7 @@ Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attem
 ## Measurements
 
 - [clients-benchmark](clients-benchmark.md): Real TCP clients under a flood.
+- [where-time-goes](where-time-goes.md): The main job at full size, beside the hardware's limit.
 - [scale](scale.md): 1,000 networks in three sites.
 - [density](density.md): 1,000 networks on one machine. *Partly superseded.*
 - [baseline](baseline.md): The first working commit.

@@ -281,3 +281,29 @@ the manager skips the probe. Real victims are more likely than random ones to sh
 | 1,000,000 | 3,000 | 91% | 97% | 100% | 100% | 61 kB |
 | 1,000,000 | 15,000 | 54% | 61% | 98% | 100% | 122 kB |
 | 1,000,000 | All | 0 | 0 | 0 | None without traffic | 0.3 kB |
+
+## Scale at 0.4.0
+
+1,000 networks, with data on tmpfs. The [hosts](../docs/lab.md#several-hosts) have 8 cores, differ in speed by up to a factor of 2, and are
+80 ms apart, with clocks that differ by tens of milliseconds.
+Each link draws 200 pps on average from a million destinations, so a real link's [summaries](../docs/capacity.md) are fuller.
+
+| Scenario | Runs | Limited, p50 | Target | Result | Named, p50 |
+|---|---|---|---|---|---|
+| A: 64 hosts, 100 alerts in 1 s, 2% of managers failed | 3 | 0.30 to 0.51 s | Slowest 1 s | **Missed:** 1.1, 3.3 and 4.2 s; 92 to 99 within 1 s | 4.3 to 6.3 s |
+| B: one machine, 100 alerts in 1 s | 2 | 1.5 s | p99 2 s | **Missed:** 2.1 and 2.2 s | 4.2 s |
+| C: 64 hosts, 1,000 alerts in 10 s | 1 | 0.56 s | p99 3 s | **Missed:** 8.9 s; 963 within 3 s, 8 never fully | 8.3 s |
+
+None of these limited an innocent link. C missed many deadlines, and traces listed healthy members as unreached in C and in one run
+of A. With floods of 1,500 pps, the lab's largest router delayed packets by seconds. C then left most incidents incomplete, and
+[limited up to 16 innocent links](burst-diagnosis.md) whose ACKs were late. It has not been repeated since the ACK timeout
+became adaptive.
+
+```sh
+generate() { bifrost-lab generate --networks 1000 --background-destinations 1000000 "$@"; }
+generate --incidents 100 --round-trip-ms 0 --duration-s 25 --min-flood-pps 5000 \
+  --samples-per-s 500000 --failed-manager-fraction 0.02 --seed 2  # A; also seeds 3 and 4
+generate --incidents 100 --probes 5000 --duration-s 22 --seed 90417  # B
+generate --incidents 1000 --round-trip-ms 0 --duration-s 35 --alert-spread-s 10 \
+  --flood-pps 5000 --min-flood-pps 600  # C, with max_rules raised to 2000
+```

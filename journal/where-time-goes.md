@@ -52,3 +52,63 @@ The rest of each process's time is spent waiting for messages. Both runs were 10
 The machines were busy, so the work went into giving each less to do, and into removing the work that lateness caused.
 
 With 5,000 single-link probes in place of the 15,000 links, the burst's last rule took 2.1 s at the median and 11 s at most, and naming 6.1 and 11 s.
+
+## Steps
+
+One run each, on hosts whose speed and steal time varied, so only large differences count. Most rows have several changes.
+
+| Burst, after | Last rule, p50 | Never limited; never named | Sent by managers |
+|---|---|---|---|
+| Nothing | 8.9 s | 44; 74 | 6.7 GB in 14 s |
+| [Unsigned surveys](survey.md), [early names](early-naming.md), [pushed counts](pushed-counts.md); 22% steal time | 6.0 s | 98; 88 | 1.4 GB in 11 s |
+| The same, with the hubs' probes on the hubs' CPUs (**chosen**) | 5.4 s | 2; 16 | 1.4 GB in 7 s |
+| The same, with no reserved CPUs, and weights by link count for all daemons (dropped) | 6.2 s | 22; 39 | 1.2 GB in 9 s |
+| The chosen one with mimalloc; 7% steal time (dropped: the idle load was no lower either) | 7.9 s | 45; 57 | 1.4 GB in 9 s |
+| All later changes (f6cc2ba2) | 3.3 s | 0; 0 | 1.2 GB in 4.6 s |
+
+| Full, after | Last rule, p50 | Never limited; never named | Probes' CPU | Sent by managers |
+|---|---|---|---|---|
+| Nothing | 4.2 s | 427; 412 | 2,774 s | 113 GB |
+| Those three changes, and the first version of [reflection](reflection.md) | 3.2 s | 849; 807 | 3,115 s | 39 GB |
+| Refusal by deadline; 64 links per probe; no watch on an uninvolved link; played without DNS floods | 3.9 s | 161; 133 | 3,199 s | 85 GB |
+| Reflection searches at most 32 members; new watches share one update; trunk links divided among a hub's probes | 1.7 s | 130; 120 | 2,143 s | 47 GB |
+
+**Wrong guess: summaries.** In the second run, 195,000 of the 217,000 calls to probes a second were no lookups, and I took them for summary requests. The count fits the reflection
+searches better: 19 a second, each a signed request to every member and link.
+
+**Watches.** A lookup with a filter started a watch on every link that the summaries could not exclude, and kept it for 90 s. Each new watch also closed a slice and rebuilt the link's filter set and
+frozen ceilings, in time linear in its watches. A link without a match or traffic now keeps none, and beyond 16 watches, new ones wait for the next slice.
+
+**The checker** took 397 s for the full scenario, mostly to match each of 46,000 paths against each filter. Matching once per flow gives the same report in 128 s, most of which is parsing.
+
+## After it (f6cc2ba2; the full scenario ran a few commits earlier)
+
+| Seconds from the alert | Burst: 50% | 90% | Last | Unfinished | Full: 50% | 90% | 99% | Last | Unfinished |
+|---|---|---|---|---|---|---|---|---|---|
+| Limit of the hardware, for the last rule | 0.10 | 0.10 | 0.10 | | 0.25 | 0.25 | 0.25 | 0.25 | |
+| Alert acknowledged | 0.05 | 0.10 | 0.18 | 0 | 0.03 | 0.16 | 2.1 | 2.9 | 0 |
+| First rule | 0.96 | 1.8 | 6.4 | 0 | 0.22 | 0.69 | 4.5 | 24 | 1 |
+| Last rule | 3.3 | 4.0 | 10 | 0 | 1.7 | 5.9 | 21 | 27 | **130** |
+| All entries named | 4.0 | 6.1 | 10 | 0 | 3.0 | 8.3 | 31 | 39 | **120** |
+
+| Seconds, summed over the processes | Burst, 4.6 s until 90%: computing | Sending | Disk | Waiting for a CPU | Full, all 37 s: computing | Sending | Disk | Waiting for a CPU |
+|---|---|---|---|---|---|---|---|---|
+| 2,000 managers | 53 | 7 | 0 | 945 | 2,912 | 253 | 343 | 9,042 |
+| About 1,050 probe processes | 47 | 1 | 0 | 694 | 2,122 | 21 | 354 | 3,823 |
+| 1,000 enforcers | 2 | 0 | 0 | 38 | 48 | 8 | 87 | 255 |
+| The lab's routers and clients | 21 | | | 239 | 1,078 | | | 1,973 |
+| CPUs busy; stolen | 91%; 0% | | | | 55%; 11% | | | |
+
+In the burst, the two slowest incidents were those of the two largest hubs themselves, and most of the next eight ended with an entry at a hub. In the full scenario, the alerts of the first second
+had a median of under 0.7 s, and later ones queued behind them. The hubs' managers and probes then waited for a CPU about as long as they ran. The lab was late too: its packets took up to 25 s.
+
+## What stands in the way
+
+The burst is 33 times its limit, and the full scenario does not finish.
+
+| Obstacle | Measurement | Next step |
+|---|---|---|
+| An incident still costs too much | 0.5 s of managers' CPU above their idle load, 0.2 s of probes' and 12 MB, against the 0.16 s that would fit. The profile is flat: context switches, `epoll`, `malloc` and page faults lead it | A first look of 1,024 samples cut an incident's bytes from 18 to 6.5 MB at 40 networks. It needs a second look for entries under 3% |
+| Doubt pulls samples | A member whose summaries are late gets the whole batch. Members per survey that got it rose from 52 to 150 and 295 as the probes fell behind | Ask the probe about the destination alone |
+| Retries keep the overload alive | From second 20 to 28, with 10 new rounds a second, managers sent 28,000 delegations and 1 GB a second | A budget for retries that all incidents share |
+| The lab takes a third of the machine | 11 of 32 cores are busy before the first alert: probes 5.6, routers 3.2 and managers 2.1 | A link of 200 pps costs 1.7 µs a packet, most of it per-second bookkeeping |
