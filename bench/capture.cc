@@ -117,6 +117,7 @@ Result<CaptureCost> measure_capture(const std::string& name, uint32_t queue_coun
 
   const TimePoint start = SystemClock().now() + 500ms;
   std::vector<std::future<Result<SenderTurns>>> senders;
+  senders.reserve(queue_count);
   for (uint32_t index = 0; index < queue_count; ++index)
     senders.push_back(std::async(std::launch::async, send_capture_turns, index, cpus[index], start,
                                  start + duration));

@@ -6,7 +6,7 @@ namespace bifrost {
 
 Result<std::shared_ptr<const Authenticator>> Authenticator::create(const ApiConfig& config,
                                                                    OidcProvider* provider) {
-  const auto authenticator = std::make_shared<Authenticator>();
+  auto authenticator = std::make_shared<Authenticator>();
   BIFROST_ASSIGN(authenticator->tokens_, TokenSet::load(config.tokens));
   if (config.oidc) {
     authenticator->oidc_ = *config.oidc;

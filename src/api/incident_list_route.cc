@@ -31,7 +31,7 @@ Result<std::optional<ClosedIncidentKey>> read_incident_cursor(const QueryParamet
 class IncidentSelector {
  public:
   IncidentSelector(const IncidentCatalog& catalog, const AccessScope* scope, ListFilter filter)
-      : catalog_(catalog), scope_(scope), filter_(std::move(filter)) {}
+      : catalog_(catalog), scope_(scope), filter_(filter) {}
 
   // Newest first.
   std::vector<const IncidentRecord*> select_open_roots() const {

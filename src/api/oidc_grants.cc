@@ -61,7 +61,8 @@ Result<std::vector<Prefix>> list_granted_prefixes(const OidcIdentity& identity,
 Result<OidcIdentity> read_identity(const Json& claims, const std::string& name_claim,
                                    const std::vector<OidcGrant>& grants) {
   const Json& claim = find_claim(claims, name_claim);
-  const std::string name = claim.is_string() && claim != "" ? claim : claims.at("sub");
+  const bool has_name = claim.is_string() && !claim.get_ref<const std::string&>().empty();
+  const std::string name = has_name ? claim : claims.at("sub");
   if (name.empty() || name.size() > kMaxPersonNameBytes || sanitize_text(name) != name) {
     return make_error(ErrorCode::kForbidden, "the name {} must be 1 to {} printable bytes",
                       quote_text(name), kMaxPersonNameBytes);

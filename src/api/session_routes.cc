@@ -49,7 +49,8 @@ Result<AuthorizationCode> parse_sign_in_request(std::string_view body) {
                                     {"redirect_uri", &code.redirect_uri},
                                     {"nonce", &code.nonce}}) {
     const Json& field = get_field(object, name);
-    if (!field.is_string() || field == "") return make_input_error("{} must be a string", name);
+    if (!field.is_string() || field.get_ref<const std::string&>().empty())
+      return make_input_error("{} must be a string", name);
     *value = field;
   }
   return code;

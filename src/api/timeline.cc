@@ -156,6 +156,7 @@ Json convert_note(const wire::IncidentNote& note) {
 Json convert_timeline(const IncidentHistory& history) {
   const IncidentView& view = history.incident.view;
   std::vector<Json> events;
+  events.reserve(history.openings.size() + history.commands.size());
   const IncidentOpening& first =
       *std::ranges::min_element(history.openings, {}, &IncidentOpening::time);
   for (const IncidentOpening& opening : history.openings)

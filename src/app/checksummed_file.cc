@@ -43,7 +43,7 @@ void merge_appended_messages(std::string_view content, std::string_view changes,
   const std::unique_ptr<google::protobuf::MessageLite> change(message.New());
   for (changes.remove_prefix(kChecksumSize); changes.size() > kLengthSize;) {
     size_t size = 0;
-    std::from_chars(changes.data(), changes.data() + kLengthSize, size, 16);
+    std::from_chars(changes.begin(), changes.begin() + kLengthSize, size, 16);
     changes.remove_prefix(kLengthSize);
     if (size > changes.size() || !parse_checksummed_message(changes.substr(0, size), *change))
       return;

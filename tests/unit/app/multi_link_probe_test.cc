@@ -311,6 +311,7 @@ TEST_F(MultiLinkProbeTest, LinksOfOneProbeShareALookupMessage) {
   });
   std::map<std::string, std::vector<uint32_t>> matches;
   std::vector<std::pair<LinkId, ProbeClient::Callback<wire::LookupResponse>>> calls;
+  calls.reserve(links.size());
   for (const Link& link : links) {
     calls.emplace_back(link.id, [&, id = link.id.value](Result<wire::LookupResponse> response) {
       matches[id] = decode_index_set(response.value().results(0).matches(0).samples(), 5).value();

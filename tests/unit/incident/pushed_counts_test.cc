@@ -54,7 +54,8 @@ class PushedCountsTest : public testing::Test {
     request->mutable_order()->set_target_asn(kSubscriberAsn.value);
     request->mutable_order()->set_count_report(report.SerializeAsString());
     wire::Answer result;
-    receiver.handle_report({origin, request}, [&](wire::Answer answer) { result = answer; });
+    receiver.handle_report({origin, request},
+                           [&](wire::Answer answer) { result = std::move(answer); });
     loop_.run_for(1500ms);
     return result;
   }

@@ -43,6 +43,7 @@ class SourceResponderTest : public testing::Test, public MockProbeClient {
                        Callback<wire::SampleResponse> on_done) override {
     sampled_links_.push_back(fmt::format("{} {}", link, to_string(request.direction())));
     std::vector<Sample> samples;
+    samples.reserve(1000);
     for (uint16_t port = 0; port < 1000; ++port)
       samples.push_back({build_digest_input(PacketSpec{.source_port = port}), loop_.now()});
     wire::SampleResponse response = make_sample_response(samples, loop_.now());
