@@ -30,6 +30,9 @@ Only the last was built.
 - **One phase per victim's manager.** A report makes the renewals due that would fall before the next one, so all incidents renew together. A replica of 3ceab89
   answers only the first order of a batch, and the others are then sent alone. Without answers, nothing is batched.
 
+A drop counter gives a rate only over 10 s or more. Two reports 9.9 s apart made that interval 20 s, and the drops were dated 10 s before its end, so a rule
+outlasted its flood by 76 s (`varied` 231107312). They are now dated no later than the last report with a lower total.
+
 A 20 s period would halve the reports, but a count may then be 20 s older than its flood's end. With a pause of 45 s that uses the whole hold time of 65 s.
 
 ## Work that grew with the number of incidents

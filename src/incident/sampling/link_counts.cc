@@ -139,19 +139,23 @@ LinkCounts::DropsByRule LinkCounts::measure_drops(Asn asn, const wire::Enforceme
     if (!filter || !lease.has_dropped_packet_count()) continue;
     const std::pair key(DirectedLink{asn, LinkId{lease.limit().link()}, lease.limit().direction()},
                         *filter);
-    RuleDrops& drops = rules[key] = {lease.dropped_packet_count(), time};
+    const uint64_t packet_count = lease.dropped_packet_count();
     const auto known = previous.find(key);
-    if (known == previous.end() || drops.packet_count < known->second.packet_count) continue;
+    RuleDrops& drops = rules[key] =
+        known == previous.end() || packet_count < known->second.packet_count
+            ? RuleDrops{.packet_count = packet_count, .change_time = time, .report_time = time}
+            : known->second;
+    const TimePoint previous_report_time = std::exchange(drops.report_time, time);
+    if (std::exchange(drops.reported_count, packet_count) != packet_count)
+      drops.last_rise_start_time = previous_report_time;
     // The enforcer reads the counter only now and then, so a short interval gives no rate.
-    const Duration interval = time - known->second.change_time;
-    if (interval < kMinDropInterval) {
-      drops = known->second;
-    } else if (drops.packet_count == known->second.packet_count) {
-      drops.change_time = known->second.change_time;
-    } else {
-      drops.pps = static_cast<double>(drops.packet_count - known->second.packet_count) /
-                  to_seconds(interval);
-    }
+    const Duration interval = time - drops.change_time;
+    if (interval < kMinDropInterval) continue;
+    drops.pps = static_cast<double>(packet_count - drops.packet_count) / to_seconds(interval);
+    if (std::exchange(drops.packet_count, packet_count) == packet_count) continue;
+    drops.change_time = time;
+    // With pushed reports, `interval` may span two of them, and only the first may show a rise.
+    drops.rate_time = std::min(time - kMinDropInterval, drops.last_rise_start_time);
   }
   return rules;
 }
@@ -244,7 +248,7 @@ std::optional<LinkCount> LinkCounts::find_count(const DirectedLink& link,
       drops->second.pps > kMaxDropRateError * count->peak_pps) {
     count->offered_pps += drops->second.pps;
     count->peak_pps = count->offered_pps;
-    count->time = count->peak_time = drops->second.change_time - kMinDropInterval;
+    count->time = count->peak_time = drops->second.rate_time;
   }
   return count;
 }

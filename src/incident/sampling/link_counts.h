@@ -47,6 +47,11 @@ class LinkCounts {
     uint64_t packet_count = 0;
     TimePoint change_time;
     double pps = 0;
+    TimePoint rate_time{};  // The rule still dropped packets after this time.
+    // The latest report, which may be newer than `change_time`.
+    uint64_t reported_count = 0;
+    TimePoint report_time{};
+    TimePoint last_rise_start_time{};  // Of the latest report with less than `reported_count`.
   };
   using DropsByRule = std::map<std::pair<DirectedLink, TrafficFilter>, RuleDrops>;
 

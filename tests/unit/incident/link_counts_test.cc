@@ -58,6 +58,13 @@ TEST_F(LinkCountsTest, IgnoresLateReadingsOfDropsThatTheProbeCounts) {
   EXPECT_EQ(record_answer(60s, 3000, 195'000), 3000);
 }
 
+TEST_F(LinkCountsTest, DatesDropsBeforeTheFirstReportOfTheirFinalTotal) {
+  record_answer(0s, 0, 0);
+  record_answer(9'900ms, 0, 6000);
+  EXPECT_EQ(record_answer(20s, 0, 6000), 300);
+  EXPECT_EQ(counts_.find_count(link_, filter_, TimePoint(20s)).value().time, TimePoint(0s));
+}
+
 TEST_F(LinkCountsTest, OmittedLinkIsIdleOnlyUpToTheQueriedSamples) {
   record_answer(100s, 3000, 0);
   EXPECT_EQ(record_empty_answer(101s, 95s), 3000);
