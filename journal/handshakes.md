@@ -59,3 +59,6 @@ answers. The mistake was to read "no retransmission among the samples" as "no re
 
 When under half of a link's count reaches the victim, its SYNs now count as retransmitted, whatever dropped them. The rate test then needs 8 times the earlier
 peak, which is below L4's 10. A flood below that is still found by the test for abandoned SYNs, whose samples come from before the rule.
+
+The first version compared an entry's own delivered rate with its link's whole count. On an outbound link, transit then passed for dropped SYNs, and
+`irregular` 200807555 missed its deadline. The comparison now uses the entry's part of the count.

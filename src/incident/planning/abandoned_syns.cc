@@ -1,5 +1,7 @@
 #include "incident/planning/abandoned_syns.h"
 
+#include "incident/planning/observations.h"
+
 namespace bifrost {
 namespace {
 
@@ -54,7 +56,10 @@ bool hides_retransmissions(const PlanInput& input, const SampleStream& stream,
     return false;
   }
   const std::optional<LinkCount> count = input.counts.find_count(link, group.filter, input.now);
-  return count && bound_delivered_syn_pps(input, link) < count->offered_pps / 2;
+  // The count includes transit, which the delivered rate attributes to other entries.
+  return count &&
+         bound_delivered_syn_pps(input, link) <
+             get_count_fraction(input, stream, entry, group_index) * count->offered_pps / 2;
 }
 
 bool fails_behind_other_rule(const PlanInput& input, const DirectedLink& link,

@@ -57,6 +57,19 @@ TEST_F(AbandonedSynTest, VictimsSamplesCannotShowRetransmissionsOfDroppedSyns) {
   EXPECT_FALSE(hides_retransmissions(get_input(), stream_, entry, 0));
 }
 
+TEST_F(AbandonedSynTest, TransitInACountIsNotDroppedSyns) {
+  stream_.found_groups = {{.filter = syns_, .plain_filter = syns_, .uses_handshakes = true}};
+  ConfirmedEntry entry{.key = {kEdge, EntryKind::kBoundary},
+                       .traffic = {{.incomplete_count = 1}},
+                       .groups = std::vector<GroupEvidence>(1)};
+  entry.delivered_pps = delivered_.pps = 44;
+  set_count({kEdge, syns_}, 450, 20);
+  stream_.found.own_fractions[{kEdge, syns_}] = 0.1;
+  EXPECT_FALSE(hides_retransmissions(get_input(), stream_, entry, 0));
+  stream_.found.own_fractions[{kEdge, syns_}] = 1;
+  EXPECT_TRUE(hides_retransmissions(get_input(), stream_, entry, 0));
+}
+
 TEST_F(AbandonedSynTest, FewerFailuresShowAFloodBehindAnotherIncidentsRule) {
   LinkTraffic traffic{.complete_count = 300,
                       .incomplete_count = 50,
