@@ -40,3 +40,4 @@ Each of these broke a unit test. A skipped round must leave the driver's state a
 | A restarted standby took over | It received only rate updates | It asks for a report |
 | A plain rule replaced the fourth signature | The slower poll let the previous signature's count fall first | The signature that the flood is leaving does not count |
 | Aggregates kept their prefix rules | They need samples of each host | They are never steady |
+| An unanswered SYN flood was not named after its link's clients had left (`operator` 230407233; no unit test had shown it) | The check applied the clients' completed handshakes to all SYNs, while a verdict uses only those of its link | An unlimited entry above its ceiling with mostly unanswered SYNs is never steady |

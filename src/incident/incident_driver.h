@@ -142,7 +142,7 @@ class IncidentDriver {
   bool has_harmful_rule_ = false;      // The latest plan has withheld one.
 
   // When to send what.
-  const ObservationSet observations_{settings_, streams_, victim_, leases_};
+  const ObservationSet observations_{settings_, streams_, victim_, leases_, counts_};
   RoundScheduler scheduler_{environment_, observations_, monitor_, rounds_, offered_samples_};
   SignatureMemory signatures_{observations_, start_time_};
   SampleStream* latest_stream_ = &streams_.own;

@@ -43,6 +43,25 @@ std::map<Vector, VectorBalance> balance_vectors(const WeightedSamples& samples,
   return balances;
 }
 
+// True if an entry without a limit exceeds its ceiling, and most of its SYNs have no answer. Its
+// verdict then depends on which link the completed handshakes take, which only a round shows.
+bool has_unanswered_entry(const ObservationSet& observations) {
+  const SampleStream& stream = observations.streams.own;
+  for (const ConfirmedEntry& entry : stream.found.entries) {
+    if (!observations.leases.find_link_leases(entry.key.link).empty()) continue;
+    for (size_t index = 0; index < entry.traffic.size(); ++index) {
+      const TrafficGroup& group = stream.found_groups[index];
+      const LinkTraffic& traffic = entry.traffic[index];
+      if (group.uses_handshakes && traffic.answered_pps < traffic.delivered_pps / 2 &&
+          traffic.delivered_pps > observations.counts.find_ceiling(entry.key.link, group.filter)
+                                      .value_or(group.ceiling_pps.value_or(INFINITY))) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void FloodBalance::record_round(TimePoint start_time) {
@@ -92,7 +111,7 @@ bool FloodBalance::are_limits_steady() const {
   // An aggregate and its hosts exchange their rules by what the samples show of each host.
   const IncidentSettings& settings = observations_.settings;
   if (!is_round_explained_ || !settings.hosts.empty() || !settings.members.is_whole_alliance() ||
-      !settings.aggregate_leases.empty()) {
+      !settings.aggregate_leases.empty() || has_unanswered_entry(observations_)) {
     return false;
   }
   const LeaseSet::Leases& leases = observations_.leases.get_leases();

@@ -3,6 +3,7 @@
 
 #include "incident/incident_settings.h"
 #include "incident/planning/lease_set.h"
+#include "incident/sampling/link_counts.h"
 #include "incident/sampling/measurement.h"
 #include "incident/sampling/sample_stream.h"
 
@@ -27,6 +28,7 @@ struct ObservationSet {
   SampleStreams& streams;
   const Measurement& victim;  // The latest one, without samples.
   const LeaseSet& leases;
+  const LinkCounts& counts;
 };
 
 }  // namespace bifrost

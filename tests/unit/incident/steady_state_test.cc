@@ -54,6 +54,22 @@ TEST_F(SteadyStateTest, RoundsGoOnForALimitThatMayHideAnEntry) {
   EXPECT_EQ(skipped_rounds.get_increase(), 0);
 }
 
+// The victim's samples are the same before and after the clients change their link.
+TEST_F(SteadyStateTest, UnansweredFloodIsLimitedWhenItsLinksClientsLeave) {
+  traffic_.are_answers_visible = true;
+  Flow& clients = add_clients(kFromC, 30);
+  start_alliance();
+  Flow& flood = add_flow(kFromC, 750);
+  flood.spec.source_pool.emplace();
+  flood.is_answered = false;
+  open_incident();
+  run_for(13s);
+  ASSERT_EQ(get_limited_links(), Names{});
+  clients.path = kFromB;
+  run_for(25s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
 TEST_F(SteadyStateTest, FalseAlertCausesOnlyAudits) {
   traffic_.are_answers_visible = true;
   add_clients(kFromB, 200);
