@@ -48,7 +48,7 @@ TEST_F(AbandonedSynTest, VictimWithoutSamplesShowsNothing) {
 }
 
 TEST_F(AbandonedSynTest, VictimsSamplesCannotShowRetransmissionsOfDroppedSyns) {
-  stream_.found_groups = {{.filter = syns_, .plain_filter = syns_, .uses_handshakes = true}};
+  stream_.groups = {{.filter = syns_, .plain_filter = syns_, .uses_handshakes = true}};
   const ConfirmedEntry entry{.key = {kEdge}, .groups = std::vector<GroupEvidence>(1)};
   set_count({kEdge, syns_}, 450, 320);
   delivered_.pps = 44;
@@ -58,7 +58,7 @@ TEST_F(AbandonedSynTest, VictimsSamplesCannotShowRetransmissionsOfDroppedSyns) {
 }
 
 TEST_F(AbandonedSynTest, TransitInACountIsNotDroppedSyns) {
-  stream_.found_groups = {{.filter = syns_, .plain_filter = syns_, .uses_handshakes = true}};
+  stream_.groups = {{.filter = syns_, .plain_filter = syns_, .uses_handshakes = true}};
   ConfirmedEntry entry{.key = {kEdge, EntryKind::kBoundary},
                        .traffic = {{.incomplete_count = 1}},
                        .groups = std::vector<GroupEvidence>(1)};
