@@ -39,6 +39,7 @@ def test_timeline_and_volumes_outlast_the_driver_and_later_incidents(start_lab: 
     run_cli(first, "incident", "update", incident_id, "--tolerated-pps=70")
     driver, standby = (first, second) if first.get(path)["driver"] == "0" else (second, first)
     driver.kill()
+    wait_until(lambda: standby.get(path)["volumes"])  # Null until two reports of a driver arrive.
     wait_until(lambda: standby.get(path)["volumes"]["measured_s"] > 6)
     run_cli(standby, "limit", "lift", incident_id, VICTIM_ASN + 1, "b-edge")
     wait_until(lambda: "limit_ended" in list_events(standby, incident_id))
