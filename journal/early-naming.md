@@ -11,12 +11,15 @@ its survey had accounted for every member. [match-forwarding.md](match-forwardin
 |---|---|
 | P1 | The missing members are listed as `pending`. The driver does not count them as failed, so they cause no takeover, recovery or backoff |
 | A member's packets seem to enter at an IXP port | Such a port is no entry in a preliminary outcome |
-| A reentry looks like an ingress | Accepted: the link is limited either way, and the list is corrected. An incident that knows a reentry gets no preliminary outcome |
+| A reentry looks like an ingress | Accepted from 100 members on: the link is limited either way, and the list is corrected. A smaller alliance first waits as long as for a single missing member. An incident that knows a reentry gets no preliminary outcome |
 | The gate and the test for a congested victim compare links | Such a round waits until the paths are complete |
 | Shares | They are parts of all samples. The round's next outcome undoes what a preliminary one added |
 
 The last row came from gated `varied` seed 7105019. Preliminary outcomes of all streams wrote rates that later ones could not replace, and an
 entry kept 0.43 for 0.9. They are now also confined to the victim's own samples.
+
+At first, small alliances waited only half the round's age. A system test with three members and round trips of 100 ms then saw a reentry in `ingress`
+while a healthy member's answer was in flight. They keep the later preliminary outcome, because packet loss can delay many members at once, and the evaluation then waits 1 s or more.
 
 ## Options
 

@@ -170,12 +170,13 @@ class QueryRound {
   void check_paths() {
     path_timer_.cancel();
     if (!path_members_->empty()) return;
-    // Without a survey, the other answers follow shortly, and one evaluation serves all.
-    path_timer_ = schedule_preliminary_outcome(
-        member_count_ < kMinSurveyMemberCount ? get_elapsed_time() / 2 : 0s);
+    path_timer_ = schedule_preliminary_outcome(0s);
   }
 
   Timer schedule_preliminary_outcome(Duration delay) {
+    // Without a survey, healthy members answer shortly, and one may show that an entry is a
+    // reentry.
+    if (member_count_ < kMinSurveyMemberCount) delay = std::max(delay, compute_answer_wait());
     return loop_.schedule(delay, [this] {
       if (path_members_ && !awaited_members_.empty() && std::exchange(has_new_entry_, false))
         deliver_outcome(true);
@@ -193,21 +194,27 @@ class QueryRound {
     if (awaited_members_.erase(asn) > 0 && !outcome_.is_update) schedule_first_outcome();
   }
 
+  // Returns the time from now within which a healthy member answers.
+  Duration compute_answer_wait() const {
+    const Duration elapsed = get_elapsed_time();
+    // A healthy member may be one hop beyond the latest responder, and may await a failed probe.
+    const Duration hop_round_trip =
+        has_remote_answer_ ? std::min(elapsed, kMaxHopRoundTrip) : kMaxHopRoundTrip;
+    // Only a survey or a slow earlier round raises `min_overdue_delay_`.
+    const Duration overdue_delay = std::max(
+        min_overdue_delay_ > kMinOverdueDelay ? min_overdue_delay_ : 0s,
+        kProbeFailureDelay + 2 * hop_round_trip +
+            std::min(compute_overload_allowance(loop_.get_scheduling_delay()), kMinOverdueDelay));
+    return std::max({overdue_delay - elapsed, elapsed / 4, hop_round_trip});
+  }
+
   // The more members are missing, the longer the answers must have stopped arriving.
   void schedule_first_outcome() {
     const Duration elapsed = get_elapsed_time();
     if (awaited_members_.empty()) {
       schedule_outcome(elapsed / 2);
     } else if (awaited_members_.size() <= std::max<size_t>(2, member_count_ / 10)) {
-      // A healthy member may be one hop beyond the latest responder, and may await a failed probe.
-      const Duration hop_round_trip =
-          has_remote_answer_ ? std::min(elapsed, kMaxHopRoundTrip) : kMaxHopRoundTrip;
-      // Only a survey or a slow earlier round raises `min_overdue_delay_`.
-      const Duration overdue_delay = std::max(
-          min_overdue_delay_ > kMinOverdueDelay ? min_overdue_delay_ : 0s,
-          kProbeFailureDelay + 2 * hop_round_trip +
-              std::min(compute_overload_allowance(loop_.get_scheduling_delay()), kMinOverdueDelay));
-      schedule_outcome(std::max({overdue_delay - elapsed, elapsed / 4, hop_round_trip}));
+      schedule_outcome(compute_answer_wait());
     } else if (awaited_members_.size() < member_count_ / 2) {
       schedule_outcome(std::max(min_overdue_delay_, elapsed));
     } else if (get_lifetime() > timeout_) {

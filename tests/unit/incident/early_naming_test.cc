@@ -6,6 +6,7 @@
 #include "tests/support/counter_watcher.h"
 #include "tests/unit/evidence/test_rounds.h"
 #include "tests/unit/incident/incident_fixture.h"
+#include "trace/surveying_requester.h"
 
 namespace bifrost {
 namespace {
@@ -110,41 +111,66 @@ TEST_F(PreliminaryOutcomeTest, IxpPortIsNoEntryWhileItsSenderMayAnswer) {
   EXPECT_EQ(entries_, std::set<std::string>{"port"});
 }
 
-class SlowBystanderTest : public IncidentTest {
+class SlowMemberTest : public IncidentTest {
  protected:
-  // Member d is off the flood's path, and answers after `round_trip`.
-  void start_incident(Duration round_trip) {
+  // Opens an incident for a flood on `path`. The victim reaches `slow_member` in `round_trip`.
+  void start_incident(const Path& path, char slow_member, Duration round_trip) {
     start_alliance();
     for (const int index : {0, 1}) {
       for (const int other_index : {0, 1}) {
         const NodeId victim = get_manager('a', index).get_transport().get_local_node();
-        const NodeId other = get_manager('d', other_index).get_transport().get_local_node();
+        const NodeId other = get_manager(slow_member, other_index).get_transport().get_local_node();
         network_.disconnect(victim, other);
         network_.connect(victim, other, round_trip);
       }
     }
-    add_flow(kFromC, 1000);
+    add_flow(path, 1000);
     open_incident();
   }
 };
 
+TEST_F(SlowMemberTest, ReentryIsNeverAnIngressInAnAllianceWithoutSurveys) {
+  start_incident(kFromCViaD, 'c', 180ms);
+  for (Duration elapsed{}; elapsed < 1s; elapsed += 10ms) {
+    ASSERT_FALSE(get_named_links().contains("d-edge")) << to_seconds(elapsed);
+    run_for(10ms);
+  }
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+  EXPECT_EQ(get_links(get_view().findings.reentries()), Names{"d-edge"});
+  EXPECT_TRUE(get_view().unreached.empty());
+}
+
+// The alliance is large enough for surveys. Member d is off the flood's path, and is the only
+// neighbor of the offline members.
+class SlowBystanderTest : public SlowMemberTest {
+ protected:
+  SlowBystanderTest() { offline_member_count_ = kMinSurveyMemberCount - 4; }
+
+  // Returns the reason for which the replica `index` lists member d as unreached, or "".
+  std::string get_bystander_reason(int index = 0) {
+    for (const UnreachedMember& member : get_view(index).unreached) {
+      if (member.asn == get_asn('d')) return std::string(member.get_reason());
+    }
+    return "";
+  }
+};
+
 TEST_F(SlowBystanderTest, IsPendingAtBothReplicasWhileTheEntryIsNamed) {
-  start_incident(180ms);
+  start_incident(kFromC, 'd', 180ms);
   run_for(100ms);
   for (const int index : {0, 1}) {
     const IncidentView view = get_view(index);
     ASSERT_EQ(get_links(view.findings.ingress()), Names{"c-edge"});
     EXPECT_NEAR(view.findings.ingress(0).share(), 1, 0.01);
-    ASSERT_EQ(view.unreached.size(), 1);
-    EXPECT_EQ(view.unreached[0].get_reason(), "pending");
+    EXPECT_EQ(get_bystander_reason(index), "pending");
   }
-  run_for(200ms);
-  EXPECT_TRUE(get_view().unreached.empty());
+  run_for(700ms);  // The survey and the query each take round trips to member d.
+  EXPECT_EQ(get_bystander_reason(), "");
 }
 
-TEST_F(SlowBystanderTest, LateAnswerCausesNoFurtherRound) {
+TEST_F(SlowMemberTest, LateAnswerCausesNoFurtherRound) {
   const CounterWatcher rounds("incident_rounds_total");
-  start_incident(600ms);
+  start_incident(kFromC, 'd', 600ms);
   run_for(1400ms);
   EXPECT_TRUE(get_view().unreached.empty());
   EXPECT_EQ(rounds.get_increase(), 1);
