@@ -145,5 +145,5 @@ Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attem
 - [scale](scale.md): 1,000 networks in three sites.
 - [density](density.md): 1,000 networks on one machine. *Partly superseded.*
 - [baseline](baseline.md): The first working commit.
-- [earlier-figures](earlier-figures.md): The full tables of releases 0.1.0 to 0.3.0.
+- [earlier-figures](earlier-figures.md): The full tables of earlier releases and commits.
 - [first-figures-040](first-figures-040.md): The full tables of the first release check of 0.4.0.

@@ -1,6 +1,6 @@
-# Figures of releases 0.1.0 to 0.3.0
+# Earlier figures
 
-These were measured before limits followed from labelled packets, and before probes kept handshakes, profiles and
+Those of 0.1.0 to 0.3.0 were measured before limits followed from labelled packets, and before probes kept handshakes, profiles and
 ceilings. They are the reference for later runs of the same commands. Current figures are in
 [docs/performance.md](../docs/performance.md).
 
@@ -307,3 +307,64 @@ generate --incidents 100 --probes 5000 --duration-s 22 --seed 90417  # B
 generate --incidents 1000 --round-trip-ms 0 --duration-s 35 --alert-spread-s 10 \
   --flood-pps 5000 --min-flood-pps 600  # C, with max_rules raised to 2000
 ```
+
+## From alert to limit (0.4.0)
+
+`bifrost-bench incident` plays 40 networks and 600 probes, with 20 ms round trips and waves of 20 floods. A time ends
+with the rule at the last reachable entry of 1% or more. Five alternating runs had 1,000 incidents, and 395 with
+killed or frozen managers. Ranges are over the runs.
+
+| Measurement | Target | 0.4.0 | 0.3.0 |
+|---|---|---|---|
+| Limited, p50 of the median run | 0.075 s | 0.070 s (0.061–0.196) | 0.152 s (0.146–0.157) |
+| Limited, p99 of all | 0.14 s | **Missed:** 0.48 s (0.10–0.55) | 0.39 s (0.20–0.42) |
+| The same with failing managers | 0.3 s | **Missed:** 1.54 s (0.19–2.12) | 1.85 s (0.94–2.51) |
+| Named, p99 of the median run | | **Slower:** 0.39 s (0.18–0.78) | 0.18 s (0.17–0.38) |
+| Flood removed | 98% | 99.3–99.5% | 99.1–99.3% |
+| Legitimate traffic lost | Under 1% | No connection | 8.2–8.5% of packets |
+| Slowest with `--fault driver`; `probe`; `transit`, one run each | 0.3 s | **0.31**; 0.24; **2.58 s** | |
+| CPU steal time of a run | | 26–587 s | 1–112 s |
+
+No run limited an innocent link or missed a reachable entry. The two runs of 0.4.0 with under 100 s of steal time had
+a p99 of 0.10 and 0.11 s without faults. Of three shorter runs, two on a quiet host met the first three targets, and one
+with 1,022 s of steal time missed 32 entries. The [journal](first-round-failover.md#final-runs) has every run.
+
+The method differs between the columns, each time in favor of 0.4.0:
+
+| | 0.4.0 | 0.3.0 |
+|---|---|---|
+| An unacknowledged alert goes to the second replica after | 0.1 s | 0.5 s, which decided the p99 with failing managers |
+| Lost packets | Only those that a rule dropped | Offered less delivered, so also those in flight |
+| Legitimate traffic | Clients that retransmit, counted by connection, and present before the probes start | Packets, sent once |
+
+### Cost of the fixes since 0.4.0
+
+Three alternating runs of `bifrost-bench incident --seed 510211 --labs 1 --fault-labs 1 --waves 2` on a machine that ran
+nothing else. Ranges are over the runs. No run limited an innocent link or missed an entry.
+
+| Measurement | 0.4.0, with seed 271093 on another day | 3ceab89 | Commit 79175f25 |
+|---|---|---|---|
+| Limited, p50 | 0.063–0.065 s | 0.070–0.075 s | **Slower:** 0.081–0.088 s |
+| Limited, p99 | 0.094–0.100 s | 0.129–0.159 s | **Slower:** 0.159–0.177 s |
+| The same with failing managers | 0.178–0.186 s | 0.194–0.229 s | 0.190–0.407 s |
+| Named, p50 | 0.134–0.136 s | 0.145–0.149 s | **Slower:** 0.155–0.162 s |
+| Named, p99 | 0.174–0.177 s | 0.183–0.193 s | 0.184–0.222 s |
+
+## Cost of an incident at 008957a1
+
+`bifrost-bench cost --seed 7 --first-incidents 3` plays 40 networks and 600 probe processes, with 80 ms round trips and 12 entries per flood. It subtracts
+an equal interval with the floods and without incidents. The first 3 s include the lab's polls of the API; the steady state, 16 to 26 s after 20 alerts, does not.
+Ranges are over three runs of commit 008957a1, each beside a run of 3ceab89 (`--program`) on 7 and 8 cores. One of the three floods is a reflection, whose rounds then
+went to every member.
+
+| Per incident | Target | Commit 008957a1 | 3ceab89 |
+|---|---|---|---|
+| First 3 s: managers' CPU time | A fifth | **Missed:** 0.75–0.83 s | 0.63–0.68 s |
+| Bytes; frames | A fifth of the bytes | **Missed:** 16.9–17.3 MB; 7,470–7,690 | 19.2–19.9 MB; 4,140–4,410 |
+| Managers' fsyncs | A fifth | 41–43 | 239–242 |
+| Steady state: managers' CPU time | 2 ms/s | **Missed:** 6.9–7.3 ms/s | 32–35 ms/s |
+| Bytes; frames | | 14–16 kB/s; 41–45/s | 189–191 kB/s; 309–328/s |
+
+The benchmark understates the probes' CPU time, because a limit also spares them the flood.
+
+The steady window of 10 s was shorter than the audit interval of 30 s. A window of 30 s, with another seed at 582e8497, gave 45 to 46 kB/s, while 3ceab89 sent about the same in both.

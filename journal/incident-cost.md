@@ -44,7 +44,7 @@ no time for a delayed acknowledgment. It now counts from when the kernel had the
 With one process per link, a first round at 40 networks needs a summary from each of 600 probes, because P1 covers the newest samples. That is 1,200
 frames and as many wakeups, whatever the rest costs. Every member and probe process on the paths needs the whole batch of samples.
 
-The target of a fifth for the first 3 s is [missed](../docs/performance.md#cost-of-an-incident), and that measurement is above 3ceab89. It includes a reflection's broadcasts, and
+The target of a fifth for the first 3 s is [missed](earlier-figures.md#cost-of-an-incident-at-008957a1), and that measurement is above 3ceab89. It includes a reflection's broadcasts, and
 more than one round: 330 signature checks are four passes over the 40 members. Forty members get neither forwarding nor surveys, so the changes above hardly apply.
 
 At 1,000 members with 1,000 alerts, one amplifier remains. A member whose summaries are late or have a gap asks for the samples, so a survey's candidates
