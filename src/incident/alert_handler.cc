@@ -224,8 +224,18 @@ void AlertHandler::schedule_replies() {
 }
 
 void AlertHandler::reply_to_alerts() {
+  // A view visits every merged record, so the replies of one pass share it. By incident id.
+  std::map<std::string, IncidentView> views;
   for (std::shared_ptr<PendingAlert>& pending : std::exchange(pending_alerts_, {})) {
     if (auto reply = build_reply(*pending)) {
+      if (*reply) {
+        const IncidentRecord& incident = *catalog_.find_primary(pending->id);
+        const auto [view, is_new] = views.try_emplace(incident.id);
+        if (is_new)
+          view->second = build_incident_view(store_, context_.supervisor, incident, false);
+        (*reply)->incident = view->second;
+        context_.supervisor.resume_incident(incident.id);
+      }
       pending->on_done(std::move(*reply));
     } else {
       pending_alerts_.push_back(std::move(pending));
@@ -236,6 +246,7 @@ void AlertHandler::reply_to_alerts() {
   });
 }
 
+// The caller adds the view to a successful reply.
 std::optional<Result<IncidentChange>> AlertHandler::build_reply(PendingAlert& pending) {
   if (!pending.durability) return std::nullopt;
   const Alert& alert = pending.alert;
@@ -286,12 +297,12 @@ std::optional<Result<IncidentChange>> AlertHandler::build_reply(PendingAlert& pe
     if (const Result<> order = check_later_close(alert, pending.version); !order)
       return tl::unexpected(order.error());
   }
-  IncidentView view = build_incident_view(store_, context_.supervisor, incident, false);
-  if (alert.infers_vector && age < kInferenceTimeout && !incident.closure && view.is_vector_pending)
+  if (alert.infers_vector && age < kInferenceTimeout && !incident.closure &&
+      build_incident_view(store_, context_.supervisor, incident, false).is_vector_pending) {
     return std::nullopt;
-  context_.supervisor.resume_incident(incident.id);
-  return IncidentChange{std::move(view), pending.is_new, durability->copy_count,
-                        durability->outcome, pending.id};
+  }
+  return IncidentChange{
+      {}, pending.is_new, durability->copy_count, durability->outcome, pending.id};
 }
 
 // A later close of the identifier that the alert first joined must not end it.
