@@ -368,3 +368,21 @@ went to every member.
 The benchmark understates the probes' CPU time, because a limit also spares them the flood.
 
 The steady window of 10 s was shorter than the audit interval of 30 s. A window of 30 s, with another seed at 582e8497, gave 45 to 46 kB/s, while 3ceab89 sent about the same in both.
+
+## Capture on a loaded host
+
+`bifrost-bench capture` on a heavily loaded Zen 5, in ns per packet: medians of three runs, with the totals' range.
+
+| Receiver | 1 queue: kernel + process | Total | 4 queues: kernel + process | Total |
+|---|---|---|---|---|
+| `af_packet` | 861 + 352 | 1,212 (797–1,244) | 1,143 + 283 | 1,426 (1,021–1,800) |
+| **`xdp`** with `discard_frames` | 47 + 201 | **252** (201–266) | 24 + 173 | **187** (186–205) |
+| `xdp` without it | 507 + 248 | 754 (669–780) | 565 + 233 | 797 (624–1,260) |
+| AF_XDP in copy mode, parsing only | 500 + 134 | 634 (524–669) | 595 + 140 | 735 (496–814) |
+| tcpdump to `/dev/null` | 557 + 96 | 653 (637–661) | 1,836 + 90 | 1,926 (1,779–1,988) |
+| A bare `XDP_DROP`, above no receiver | 197 | 197 (192–214) | 253 | 253 (210–304) |
+| Roofline: the probe on frames in its cache | | 19 | | 19 |
+
+Four queues cost `af_packet` 1.18 times one (target 1.4). `xdp` costs 0.21 and 0.13 of `af_packet` (target 0.25). It **misses** that without `discard_frames` (0.6), or if veth's
+own cost of XDP is added (0.37 and 0.31). Up to 0.8% of the frames were missing in the runs without `discard_frames`, for an unknown cause, and none in the others. A veth carries about 0.5 Mpps per queue, so the process's
+column is mostly fixed costs.
