@@ -47,6 +47,8 @@ one sample a second is 2,000 pps, and the allowance for that error is 32 times t
 
 A probe's last second does not work. At 1:2,000 a single sample of a client is a second of 2,000 pps, which would renew a limit of 50 pps.
 A fixed window of 10 s follows a flood's start and end 10 s late. The window therefore grows to 100 samples, and stops at a second that differs by 3 standard deviations.
+A test with softflowd twice read 5,720 pps for 4,000. Batches of 286 samples every 1.43 s give exactly that, because their empty seconds looked like the flood's start. A single empty second
+between two full ones now extends the window instead.
 
 A flow record counted at its arrival makes a 60 s transfer a one-second spike of 60 times its rate. Counted at its own timestamps, the
 last second is always nearly empty, and the exporter's clock matters. Spreading it over the same duration after its arrival keeps steady rates right.

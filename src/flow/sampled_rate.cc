@@ -27,10 +27,21 @@ void SampledRate::add_sample(const FlowSample& sample) {
 SampledRate::Count SampledRate::select_window(size_t age_s) const {
   const size_t end_s = std::min<size_t>(
       {seconds_.size(), age_s + kEvidenceWindow / 1s, size_t((now_ - start_) / 1s) + 1});
+  // An exporter that takes over a second to fill its buffer leaves single seconds empty. They are
+  // no change of the rate, and only a longer window evens them out.
+  const auto is_between_batches = [&](size_t index) {
+    return index > age_s && index < end_s - 1 && seconds_[index].sample_count == 0 &&
+           std::min(seconds_[index - 1].sample_count, seconds_[index + 1].sample_count) >=
+               kSufficientSampleCount;
+  };
+  bool has_batches = false;
+  for (size_t index = age_s; index < end_s; ++index) has_batches |= is_between_batches(index);
   Count window;
   for (size_t index = age_s; index < end_s; ++index) {
-    if (window.sample_count >= kSufficientSampleCount && window.duration_s >= kMinWindowDurationS)
+    if (!has_batches && window.sample_count >= kSufficientSampleCount &&
+        window.duration_s >= kMinWindowDurationS) {
       break;
+    }
     const Count& second = seconds_[index];
     // At a constant rate, the second's part of the samples is binomial.
     const double count = window.sample_count + second.sample_count;
@@ -39,10 +50,9 @@ SampledRate::Count SampledRate::select_window(size_t age_s) const {
     const double tolerance =
         std::max(kChangeDeviations * std::sqrt(count * probability * (1 - probability)) + 1,
                  kJitterFraction * count * probability);
-    if ((excess > tolerance && second.sample_count >= kMinRateSampleCount) ||
-        (-excess > tolerance && window.sample_count >= kMinRateSampleCount)) {
-      break;
-    }
+    const bool is_change = (excess > tolerance && second.sample_count >= kMinRateSampleCount) ||
+                           (-excess > tolerance && window.sample_count >= kMinRateSampleCount);
+    if (is_change && !is_between_batches(index) && !is_between_batches(index - 1)) break;
     window = {window.sample_count + second.sample_count, window.packet_count + second.packet_count,
               window.byte_count + second.byte_count, window.duration_s + 1};
   }
