@@ -89,18 +89,24 @@ void send_abuse_report(Manager& manager, const wire::LeaseStatus& subject,
 }
 
 // The audit log outlasts the list of ended leases, so the lease is searched there.
-Result<> get_abuse_report(Manager& manager, const ApiCall& call) {
-  BIFROST_ASSIGN(const auto format, call.get_choice("format", {"markdown", "json"}));
-  const auto find_lease = [id = call.id](const wire::Event& event) -> const wire::LeaseStatus* {
+void send_abuse_report(Manager& manager, const std::string& id, bool is_json, const ApiReply& reply,
+                       bool has_flushed) {
+  const auto find_lease = [id](const wire::Event& event) -> const wire::LeaseStatus* {
     const auto& leases = event.lease().leases();
     const auto lease = std::ranges::find(leases, id, &wire::LeaseStatus::lease_id);
     return lease == leases.end() ? nullptr : &*lease;
   };
   manager.get_log().read_backward(
       {}, 1, find_lease,
-      [&manager, find_lease, id = call.id, is_json = format == "json",
-       reply = call.reply](const Result<std::vector<wire::Event>>& events) {
+      [&manager, find_lease, id, is_json, reply,
+       has_flushed](const Result<std::vector<wire::Event>>& events) {
         if (!events) return reply.send_error(events.error());
+        // The record of a new lease may still wait for a shared commit.
+        if (events->empty() && !has_flushed) {
+          return manager.get_log().flush([&manager, id, is_json, reply](const auto&) {
+            send_abuse_report(manager, id, is_json, reply, true);
+          });
+        }
         if (events->empty() && manager.get_log().get_state() != HistoryState::kCurrent) {
           return reply.send_error(
               {ErrorCode::kUnavailable,
@@ -119,6 +125,11 @@ Result<> get_abuse_report(Manager& manager, const ApiCall& call) {
                                    send_abuse_report(manager, subject, *ids, is_json, reply);
                                  });
       });
+}
+
+Result<> get_abuse_report(Manager& manager, const ApiCall& call) {
+  BIFROST_ASSIGN(const auto format, call.get_choice("format", {"markdown", "json"}));
+  send_abuse_report(manager, call.id, format == "json", call.reply, false);
   return {};
 }
 
