@@ -68,5 +68,6 @@ def test_expiry_is_reported_and_a_reload_restores_limits(start_lab, tmp_path):
 
     renew_certificates(nodes, tmp_path / "member", remaining_s=3600)
     lab.wait_for_event("rule", action="install", link="b-edge", timeout_s=10)
-    assert all(get_health(node).status == 200 for node in nodes)
+    # The rule needs only some of the nodes, which reload independently.
+    wait_until(lambda: all(get_health(node).status == 200 for node in nodes), 2)
     assert {event["link"] for event in lab.read_history("rule")} == {"b-edge"}

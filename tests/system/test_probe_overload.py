@@ -71,11 +71,16 @@ def network(create_namespace, tmp_path):
 )
 def test_overloaded_probe_reports_its_gap_and_the_entries_are_limited(network, config_name, vector):
     start_overload(network, config_name, vector, pause_s=0.06)
+    member, link = config_name.split("/probe-")
+
+    def is_overloaded():
+        return read_metrics(network, member)["bifrost_probe_overload_drops_total"] > EAST_PPS / 10
+
+    # The ring absorbs the first seconds, and a limit would end the flood before it overflows.
+    wait_until(is_overloaded, 5, "the probe's drops")
     network.submit_alert(vector)
     wait_until(lambda: network.get_entries().keys() == {"east", "west"}, 10, "both entries")
     wait_until(lambda: set(network.list_limited_links()) == {"east", "west"}, 10, "both limits")
-    member, link = config_name.split("/probe-")
-    assert read_metrics(network, member)["bifrost_probe_overload_drops_total"] > EAST_PPS / 10
 
     def has_warning():
         warnings = network.get_links(member)[link]["warnings"]
