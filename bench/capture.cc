@@ -1,7 +1,8 @@
 // Pinned threads send SYNs over veth pairs, one thread per queue. A veth runs its receive softirq
 // inside the sender's system call, so the sender's elapsed time includes it on every kernel. All
 // senders alternate between the captured pair and a control pair, which has no receiver, or for an
-// XDP case a bare XDP_DROP. The difference is the kernel's cost of capture, without a NIC driver's.
+// XDP case a bare XDP program. The difference is the kernel's cost of capture, without a NIC
+// driver's.
 #include "bench/capture.h"
 
 #include <CLI/CLI.hpp>
@@ -25,8 +26,8 @@ constexpr int kTurnsPerControl = 6;
 constexpr Duration kCaptureSettlingTime = 1200ms;
 
 struct CaptureOptions {
-  std::vector<std::string> cases = {"af_packet", "xdp",     "xdp_passing",
-                                    "af_xdp",    "tcpdump", "xdp_drop"};
+  std::vector<std::string> cases = {"af_packet", "xdp",     "xdp_passing", "xdp_above_pass",
+                                    "af_xdp",    "tcpdump", "xdp_drop",    "xdp_pass"};
   std::vector<uint32_t> queue_counts = {1, 4};
   int run_count = 3;
   double duration_s = 4;
@@ -38,7 +39,10 @@ struct CaptureCost {
   double total_ns = 0;
   double control_ns = 0;  // The sender's own cost.
   double mpps = 0;        // During the captured turns.
-  double lost_fraction = 0;
+  // Frames that did not reach the receiver's result.
+  double veth_loss_count = 0;      // The pair's own ring was full.
+  double reported_loss_count = 0;  // The probe has a gap.
+  double other_loss_count = 0;
 };
 
 struct TurnTotals {
@@ -86,13 +90,21 @@ Result<std::unique_ptr<CaptureReceiver>> start_receiver(const std::string& name,
   if (name == "af_packet")
     return start_probe_receiver(fmt::format("{}type = \"af_packet\"", kInterface));
   if (name == "tcpdump") return start_tcpdump_receiver("captured");
-  if (name == "xdp_drop")
-    return attach_xdp_drop("captured").map([] { return std::unique_ptr<CaptureReceiver>(); });
-  BIFROST_TRY(attach_xdp_drop("control"));
+  if (name == "xdp_drop" || name == "xdp_pass") {
+    BIFROST_TRY(attach_bare_xdp_program("captured", name == "xdp_pass"));
+    return nullptr;
+  }
+  BIFROST_TRY(attach_bare_xdp_program("control", name == "xdp_above_pass"));
   if (name == "af_xdp") return start_af_xdp_receiver("captured", queue_count);
   return start_probe_receiver(
       fmt::format("{}type = \"xdp\"\npin_directory = \"{}\"\ndiscard_frames = {}", kInterface,
                   file_system.get_path().native(), name == "xdp"));
+}
+
+Result<double> read_veth_drop_count(const NetworkNamespace& network) {
+  BIFROST_ASSIGN(const std::string output,
+                 network.run_script("ip -json -statistics link show captured-peer"));
+  return Report::parse(output)[0]["stats64"]["tx"]["dropped"].get<double>();
 }
 
 Result<CaptureCost> measure_capture(const std::string& name, uint32_t queue_count,
@@ -140,9 +152,13 @@ Result<CaptureCost> measure_capture(const std::string& name, uint32_t queue_coun
   cost.total_ns = cost.kernel_ns + cost.process_ns;
   if (!receiver) return cost;
   std::this_thread::sleep_for(kCaptureSettlingTime);
-  BIFROST_ASSIGN(const std::optional<uint64_t> read_count, receiver->read_frame_count());
+  BIFROST_ASSIGN(cost.veth_loss_count, read_veth_drop_count(network));
+  BIFROST_ASSIGN(const std::optional<FrameCounts> counts, receiver->read_frame_counts());
+  if (!counts) return cost;
+  cost.reported_loss_count = double(counts->reported_loss_count);
   // The kernel's own IPv6 frames are counted too.
-  if (read_count) cost.lost_fraction = std::max(0.0, 1 - double(*read_count) / frame_count);
+  cost.other_loss_count = std::max(0.0, frame_count - double(counts->read_count) -
+                                            cost.veth_loss_count - cost.reported_loss_count);
   return cost;
 }
 
@@ -159,7 +175,9 @@ Report summarize_costs(const std::vector<CaptureCost>& costs) {
           {"process_ns", get_median(list_figures(&CaptureCost::process_ns))},
           {"control_ns", get_median(list_figures(&CaptureCost::control_ns))},
           {"mpps", get_median(list_figures(&CaptureCost::mpps))},
-          {"max_lost_fraction", std::ranges::max(list_figures(&CaptureCost::lost_fraction))}};
+          {"veth_loss_counts", list_figures(&CaptureCost::veth_loss_count)},
+          {"reported_loss_counts", list_figures(&CaptureCost::reported_loss_count)},
+          {"other_loss_counts", list_figures(&CaptureCost::other_loss_count)}};
 }
 
 std::string format_case_name(const std::string& name, uint32_t queue_count) {
@@ -177,7 +195,8 @@ void add_capture_ratios(const CaptureOptions& options, Report& report) {
   };
   for (const uint32_t count : options.queue_counts) {
     add_ratio(format_case_name("af_packet", count), format_case_name("af_packet", 1));
-    add_ratio(format_case_name("xdp", count), format_case_name("af_packet", count));
+    for (const char* name : {"xdp", "xdp_passing", "xdp_above_pass"})
+      add_ratio(format_case_name(name, count), format_case_name("af_packet", count));
   }
 }
 
@@ -215,7 +234,9 @@ void add_capture_benchmark(CLI::App& app) {
                     [options] { return run_capture_benchmark(*options); });
   command.option_defaults()->always_capture_default();
   command
-      .add_option("--cases", options->cases, "xdp discards its frames, and xdp_passing does not")
+      .add_option("--cases", options->cases,
+                  "xdp discards its frames. xdp_passing does not, nor xdp_above_pass, whose "
+                  "control passes them too")
       ->delimiter(',')
       ->check(CLI::IsMember(CaptureOptions().cases));
   command.add_option("--queues", options->queue_counts, "Receive queues, each with its own CPU")

@@ -26,8 +26,8 @@ class ProbeReceiver final : public CaptureReceiver {
   Result<Duration> read_cpu_time() const override {
     return probe_.read_usage().map(&ProcessUsage::cpu_time);
   }
-  Result<std::optional<uint64_t>> read_frame_count() const override {
-    return probe_.read_packet_count();
+  Result<std::optional<FrameCounts>> read_frame_counts() const override {
+    return probe_.read_frame_counts();
   }
 
  private:
@@ -52,9 +52,10 @@ class TcpdumpReceiver final : public CaptureReceiver {
 
 }  // namespace
 
-Result<> attach_xdp_drop(const std::string& interface_name) {
+Result<> attach_bare_xdp_program(const std::string& interface_name, bool passes_frames) {
   const auto instructions = std::to_array<bpf_insn>(
-      {{.code = BPF_ALU64 | BPF_MOV | BPF_K, .imm = XDP_DROP}, {.code = BPF_JMP | BPF_EXIT}});
+      {{.code = BPF_ALU64 | BPF_MOV | BPF_K, .imm = passes_frames ? XDP_PASS : XDP_DROP},
+       {.code = BPF_JMP | BPF_EXIT}});
   BIFROST_TRY(attach_xdp_instructions(interface_name, instructions));
   return {};
 }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "bench/probe_process.h"
 #include "common/clock.h"
 #include "common/files.h"
 
@@ -15,11 +16,12 @@ class CaptureReceiver {
 
   // Of its threads. The kernel's work in softirqs counts for the sender.
   virtual Result<Duration> read_cpu_time() const = 0;
-  // Returns the frames that it has read, if it counts them.
-  virtual Result<std::optional<uint64_t>> read_frame_count() const { return std::nullopt; }
+  // Returns nullopt unless it counts frames.
+  virtual Result<std::optional<FrameCounts>> read_frame_counts() const { return std::nullopt; }
 };
 
-Result<> attach_xdp_drop(const std::string& interface_name);
+// The program returns XDP_PASS if `passes_frames`, and otherwise XDP_DROP.
+Result<> attach_bare_xdp_program(const std::string& interface_name, bool passes_frames);
 
 // These run on the CPUs of the calling thread. A probe is that of the flood's victim.
 Result<std::unique_ptr<CaptureReceiver>> start_probe_receiver(const std::string& input_settings);

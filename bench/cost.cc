@@ -27,7 +27,7 @@ struct CostOptions {
   int first_incident_count = 4;
   int steady_incident_count = 20;
   double steady_start_s = 16;
-  double steady_window_s = 10;
+  double steady_window_s = 30;  // Has one audit.
   bool has_shared_probes = false;
   bool lists_counters = false;
   LabRunOptions lab;

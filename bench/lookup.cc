@@ -42,7 +42,10 @@ class LookupFixture {
         std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; })->first;
     std::erase_if(recorded_,
                   [&](const Sample& sample) { return sample.input.get_destination() != victim; });
+    unseen_address_ = find_unseen_address();
   }
+
+  bool has_unseen_address() const { return unseen_address_.has_value(); }
 
   // Returns microseconds per lookup. If the probe saw the destination, it saw every second sample.
   Result<double> time_lookups(size_t sample_count, bool is_destination_seen) {
@@ -77,22 +80,23 @@ class LookupFixture {
       if (index % 2 != 0) make_absent(sample.input, random_());
       if (!is_destination_seen) {
         store_big_u32(&sample.input.bytes[DigestInput::kIpv4DestinationOffset],
-                      get_unseen_address());
+                      unseen_address_.value());
       }
     }
     return encode_sample_batch(samples, loop_.now(), kSecondCount * 1s, kSecondCount * 1s);
   }
 
-  uint32_t get_unseen_address() {
-    if (unseen_address_) return *unseen_address_;
+  // Returns nullopt if the buckets have every destination slot.
+  std::optional<uint32_t> find_unseen_address() const {
     std::vector<bool> is_seen(kDestinationSlotCount);
     for (const auto& bucket :
          store_->get_destinations(kLookupDirection, {}, loop_.now(), std::nullopt)) {
       for (const uint32_t slot : bucket.slots) is_seen[slot] = true;
     }
-    unseen_address_ = 0;
-    while (is_seen[hash_destination(*unseen_address_)]) ++*unseen_address_;
-    return *unseen_address_;
+    if (std::ranges::all_of(is_seen, std::identity())) return std::nullopt;
+    uint32_t address = 0;
+    while (is_seen[hash_destination(address)]) ++address;
+    return address;
   }
 
   static Result<> check_result(const DigestLookupResult& result, size_t sample_count,
@@ -124,6 +128,7 @@ Result<Report> run_lookup() {
     BIFROST_ASSIGN(entry["one_sample_us"], fixture.time_lookups(1, true));
     BIFROST_ASSIGN(entry["100_samples_us"], fixture.time_lookups(100, true));
     BIFROST_ASSIGN(entry["5000_samples_us"], fixture.time_lookups(5000, true));
+    if (!fixture.has_unseen_address()) continue;
     BIFROST_ASSIGN(entry["5000_samples_unseen_destination_us"], fixture.time_lookups(5000, false));
   }
   return report;

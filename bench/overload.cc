@@ -30,6 +30,7 @@ struct OverloadOptions {
   std::vector<double> alert_rates = {2, 4, 8, 30};
   double duration_s = 70;
   double incident_lifetime_s = 10;
+  int max_rule_count = 2000;
   // Each manager of this many members runs for `hub_cpu_fraction` of the time.
   int hub_count = 4;
   double hub_cpu_fraction = 0.05;
@@ -89,6 +90,7 @@ Result<Json> generate_overload_scenario(const OverloadOptions& options, double a
                                   {"value", options.hub_cpu_fraction * kHubPeriodMs},
                                   {"period_ms", kHubPeriodMs}});
   }
+  for (Json& network : scenario["networks"]) network["max_rules"] = options.max_rule_count;
   scenario.update({{"warm_up_s", 11},
                    {"verdict_policy", "gated"},
                    {"shared_probes", true},
@@ -171,7 +173,7 @@ Result<Report> play_overload(const OverloadOptions& options, double alerts_per_s
 }
 
 Result<Report> run_overload_benchmark(const OverloadOptions& options) {
-  Report report = {{"seed", options.generator.seed}};
+  Report report = {{"seed", options.generator.seed}, {"max_rules", options.max_rule_count}};
   double peak_goodput = 0;
   double goodput = 0;
   for (const double alerts_per_s : options.alert_rates) {
@@ -205,6 +207,11 @@ void add_overload_benchmark(CLI::App& app) {
       ->check(CLI::Range(5.0, 600.0));
   command.add_option("--lifetime-s", options->incident_lifetime_s, "From an alert to its close")
       ->check(CLI::Range(1.0, 600.0));
+  command
+      .add_option("--max-rules", options->max_rule_count,
+                  "Rule capacity of each router. The default exceeds the lab's 200, because a full "
+                  "table preempts rules, and lapse_count includes those preemptions")
+      ->check(CLI::Range(1, 1'000'000));
   command.add_option("--hubs", options->hub_count, "Members whose managers are slowed")
       ->check(CLI::Range(1, 100));
   command

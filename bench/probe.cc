@@ -165,7 +165,8 @@ Result<Report> run_trial(const ProbeProcessOptions& options, bool uses_xdp, Dura
   loop.run();
 
   const SenderTotals sent = senders.join_threads();
-  BIFROST_ASSIGN(const uint64_t recorded_count, probe.read_packet_count());
+  BIFROST_ASSIGN(const uint64_t recorded_count,
+                 probe.read_frame_counts().map(&FrameCounts::read_count));
   BIFROST_ASSIGN(const ProcessUsage usage, probe.read_usage());
   if (queries.get_wrong_answer_count() > 0) {
     return make_error(ErrorCode::kCorrupt, "{} sent packets were answered as not seen",
@@ -184,6 +185,7 @@ Result<Report> run_trial(const ProbeProcessOptions& options, bool uses_xdp, Dura
                    {"sender_ns_per_packet",
                     round_for_report(double(sent.cpu_time.count()) / double(sent.packet_count))},
                    {"peak_resident_mib", round_for_report(usage.peak_resident_mib)}};
+  BIFROST_ASSIGN(report["loss_counters"], probe.read_loss_counters());
   report.update(queries.build_report());
   return report;
 }

@@ -3,6 +3,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <regex>
 
 #include "bench/benchmark.h"
 #include "bench/probe_senders.h"
@@ -109,16 +110,31 @@ tls = {{ ca_file = "ca.crt", certificate_file = "node.crt", key_file = "node.key
                   input_settings));
 }
 
-Result<uint64_t> ProbeProcess::read_packet_count() const {
+Result<std::string> ProbeProcess::read_metrics() const {
   BIFROST_ASSIGN(const auto client, HttpClient::create({to_string(metrics_)}));
-  BIFROST_ASSIGN(const HttpResponse response, client->send({"GET", "/metrics"}));
-  BIFROST_ASSIGN(
-      double count,
-      find_number_after(response.body, R"(bifrost_probe_packets_total{direction="out"})"));
+  return client->send({"GET", "/metrics"}).map(&HttpResponse::body);
+}
+
+Result<std::map<std::string, double>> ProbeProcess::read_loss_counters() const {
+  BIFROST_ASSIGN(const std::string metrics, read_metrics());
+  const std::regex pattern(R"(\nbifrost_(probe_\w+_drops_total|digest_degraded_total\S+) (\S+))");
+  std::map<std::string, double> counters;
+  for (std::sregex_iterator match(metrics.begin(), metrics.end(), pattern), end; match != end;
+       ++match) {
+    if (const double count = std::stod(match->str(2)); count > 0) counters[match->str(1)] = count;
+  }
+  return counters;
+}
+
+Result<FrameCounts> ProbeProcess::read_frame_counts() const {
+  BIFROST_ASSIGN(const std::string metrics, read_metrics());
+  BIFROST_ASSIGN(const double count,
+                 find_number_after(metrics, R"(bifrost_probe_packets_total{direction="out"})"));
+  double loss_count = 0;
   for (const char* name :
        {"\nbifrost_probe_kernel_drops_total", "\nbifrost_probe_overload_drops_total"})
-    count -= find_number_after(response.body, name).value_or(0);
-  return uint64_t(std::max(count, 0.0));
+    loss_count += find_number_after(metrics, name).value_or(0);
+  return FrameCounts{uint64_t(std::max(count - loss_count, 0.0)), uint64_t(loss_count)};
 }
 
 Result<ProcessUsage> ProbeProcess::read_usage() const {

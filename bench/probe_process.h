@@ -1,6 +1,7 @@
 // One `bifrost probe` process with its own credentials and temporary data directory.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "capture/pcap_stream_input.h"
@@ -23,6 +24,11 @@ struct ProcessUsage {
   double peak_resident_mib = 0;
 };
 
+struct FrameCounts {
+  uint64_t read_count = 0;
+  uint64_t reported_loss_count = 0;  // A probe has a gap for these.
+};
+
 class ProbeProcess {
  public:
   ~ProbeProcess();
@@ -36,11 +42,13 @@ class ProbeProcess {
   // Absent with a live input.
   const std::optional<Endpoint>& get_feed() const { return feed_; }
 
-  // Without the packets that the input lost.
-  Result<uint64_t> read_packet_count() const;
+  Result<FrameCounts> read_frame_counts() const;
+  // The counters that give the causes of gaps, by their names and labels.
+  Result<std::map<std::string, double>> read_loss_counters() const;
   Result<ProcessUsage> read_usage() const;
 
  private:
+  Result<std::string> read_metrics() const;
   Result<> write_files(const CertifiedKey& ca, const Endpoint& listen,
                        const ProbeProcessOptions& options) const;
 

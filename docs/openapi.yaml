@@ -447,7 +447,7 @@ paths:
         - {name: actor, in: query, schema: {type: string}}
         - name: destination
           in: query
-          description: Selects the records of incidents and leases with an overlapping prefix, and revocations of all leases.
+          description: Selects the records of incidents, leases and changes with an overlapping prefix, revocations of all leases, and prefix changes that omit prefixes.
           schema: {type: string}
         - $ref: "#/components/parameters/Since"
         - $ref: "#/components/parameters/Until"
@@ -557,7 +557,7 @@ paths:
                         name: {type: string}
                         contact: {type: string}
                         roster_version: {type: [integer, "null"], description: Null if unreached.}
-                        release: {type: [string, "null"], description: Also null for commit 3ceab89.}
+                        release: {type: [string, "null"], description: Also null while one of its managers runs commit 3ceab89.}
                         unreached_reason: {type: string}
         default: {$ref: "#/components/responses/Error"}
 

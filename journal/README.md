@@ -3,8 +3,7 @@
 One entry per design decision: the problem, the options with their numbers, and what failed. An entry describes the code
 at its time; [docs/](../docs/architecture.md) describes the present. A superseded entry names its successor at the top.
 
-Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attempts, cost and test.
-[open-bugs](open-bugs.md) has the causes of open ones without a test.
+[bugs](bugs.md) indexes the notes on single bugs by topic. [open-bugs](open-bugs.md) has the causes of open ones without a test.
 
 ## Which links are limited
 
@@ -17,10 +16,12 @@ Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attem
 - [handshakes](handshakes.md): Joining SYNs with their ACKs under a flood.
 - [ceilings](ceilings.md): The rate that normal traffic stays under.
 - [client-harm](client-harm.md): Limits that harmed clients, on every back end.
+- [ambiguous-observations](ambiguous-observations.md): Floods and clients that give the same observations.
 - [decision-baseline](decision-baseline.md): Labels compared with the onset rule of 0.3.0.
 - [evidence-test](evidence-test.md): The bound on false matches.
 - [attribution-failures](attribution-failures.md): Wrong shares, transit links and hidden entries.
 - [path-reconstruction](path-reconstruction.md): Paths with unobserved links. *Partly superseded.*
+- [path-delay](path-delay.md): Packets that take longer than the search window.
 - [link-kinds](link-kinds.md): IXP ports and scrubbers.
 - [sampled-links](sampled-links.md): Flow export in place of a probe.
 - [ixp-peers](ixp-peers.md): Naming and limiting one peer of an IXP port.
@@ -40,7 +41,8 @@ Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attem
 - [aggregation](aggregation.md): When a prefix rule replaces host rules.
 - [incident-latency](incident-latency.md): The floor of the time to limit, and what approaches it. *Partly superseded.*
 - [round-latency](round-latency.md): Waits that added up to a missed deadline.
-- [early-naming](early-naming.md): Names before the survey ends, and the size of the first round.
+- [early-naming](early-naming.md): Names before the survey ends.
+- [sequential-looks](sequential-looks.md): A quarter of the samples first, and the rest on demand.
 - [steady-state](steady-state.md): Checks at the victim in place of rounds.
 - [round-pacing](round-pacing.md): Rounds in an overloaded alliance.
 - [driver-recovery](driver-recovery.md): Drivers that stall or lose their work. *Partly superseded.*
@@ -78,6 +80,8 @@ Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attem
 - [ingest-batches](ingest-batches.md): Part 4: batches for every input.
 - [ingest-selection](ingest-selection.md): Part 5: samples and handshakes by columns.
 - [capture-overload](capture-overload.md): An overloaded capture thread.
+- [probe-links](probe-links.md): Many links on one probe.
+- [uncertain-flows](uncertain-flows.md): Merged packets and pseudowires under default settings.
 - [xdp-input](xdp-input.md): Capture at line rate.
 - [probe-throughput](probe-throughput.md): 45 Mpps through a real probe.
 - [rate-table](rate-table.md): Rates for a filter that nobody has asked about. *Partly superseded.*
@@ -130,6 +134,7 @@ Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attem
 - [traffic-model](traffic-model.md): Clients, handshakes and victims in the lab.
 - [realistic-victims](realistic-victims.md): Sessions, finite links and the cases that limits still fail.
 - [promise-checker](promise-checker.md): Checking the promises L1 to L4.
+- [promise-harness](promise-harness.md): The manual's promises on real daemons, with features, faults and an upgrade combined.
 - [history-checker](history-checker.md): The first checker and its reviews. *Partly superseded.*
 - [fault-campaigns](fault-campaigns.md): Searches for failing schedules. *Partly superseded.*
 - [black-box-testing](black-box-testing.md): Scenarios that an operator would cause. *Partly superseded.*

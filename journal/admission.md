@@ -43,6 +43,8 @@ beside it. A round trip of 200 ms makes the window the bottleneck on any machine
 
 ## Refusing by deadline
 
+The [queue](#a-queue-behind-the-sockets) has replaced this section's thresholds, and keeps its ranks.
+
 The limits above count running work. A manager that is short of CPU time never has much running: its backlog is in its sockets, and it served
 every query late. The decision therefore has to be made when a delegation is read, from how long it has waited.
 
@@ -72,12 +74,48 @@ Wrong guesses on real daemons:
   CPU, and no relay can refuse that. `--shared-cpu` gave 0.53 incidents a second against a peak of 2.9. The only cure would be to refuse a lone
   alert on a slow host, which is the wrong default. The benchmark now slows the hubs.
 
+On real daemons this missed the target: 60% of the peak at nine times the load for 15 s, and 25% at three times for 62 s, with 15 lapses.
+
+## A queue behind the sockets
+
+The managers logged eight times as many rejections for a passed deadline as for their wait. What they never refused filled them alone. At 25 alerts a second, with the first version of the queue,
+one hub manager started 641 closes for holders, 361 count reports, 282 polls and 107 orders with evidence, against 102 first rounds and 18 renewals. A renewal needed a report
+and then its own round trip through that backlog.
+
+| Option | Assessment |
+|---|---|
+| A connection or datagrams for orders | Not built. The orders were the load, so renewals would wait behind them there too |
+| An admission level that a hub announces, so that its neighbors refuse for it | Not built. It needs a controller, and a refusal is only a parse and a short reply |
+| Neighbors infer that level from their refused requests | Not built. An origin could cause a refusal with a short timeout, and so block the others |
+| **A priority queue, served once per loop iteration** | Chosen. An iteration includes all work of the admitted requests, so admission slows down with it and needs no figure for the machine |
+| **A renewal with an aged nonce in a lease's last 30 s** | Chosen. It makes reports and polls refusable. The lease still starts no later than the order was signed, so P3 holds |
+
+Three details matter. A manager whose own incidents fill every iteration still gives the queue an eighth of its time, or it would be `busy` for everyone. A queued
+delegation gets progress replies, or its sender would hedge it. Without counts, the planner would have withdrawn a limit after 65 s, so a renewal's answer now dates the drops.
+
+`bifrost-bench overload --seed 7 --networks 20 --hubs 2`, one run per row. The lab had 8 CPUs of a host with a load average of 30 to 100, so all of its daemons lacked CPU time,
+and only large differences count. Except in the first two rows, the hubs had a nice value of −15, without which they got half of their share.
+
+| Build | `--rates`; `--duration-s`; `--hub-cpu-fraction` | Fully limited incidents/s | Others: listed `busy`; not | Lapses |
+|---|---|---|---|---|
+| Before | 25; 25; 0.03 | 1.5 | 98; 490 | 0 |
+| A queue for queries and broadcast closes, and aged nonces | The same | 1.2 | 382; 214 | 0 |
+| The same | The same | 4.8, 5.1 | 387; 119 and 371; 126 | 0 |
+| All but renewals are queued, and broadcast closes follow rounds | 25; 40; 0.03 | 6.4 | 561; 182 | 18 preemptions |
+| Before | 15; 62; 0.02 | 2.2 | 285; 510 | 10 |
+| The final build | The same | 3.3 | 521; 207 | 0 |
+
+Wrong guesses:
+
+- **Broadcast closes are cheap, so they can go first.** Each replica of a victim sends one per alert, served or not, so they would take the hub's time at any overload. They now
+  follow the rounds, and a refused one waits in a queue that sends one every 4 s.
+- **The 18 early removals were lapses.** A router's 200 rules were full, and newer leases preempted them. The benchmark now allows 2,000.
+
 ### What stands in the way
 
-On real daemons the [target is missed](../docs/performance.md#overload): 60% of the peak at nine times the load for 15 s, and 25% at three times for 62 s, with 15 lapses.
-Limited entries per second do not fall, so much of the hubs' time goes to incidents that end incomplete. In earlier, shorter runs the hubs still rejected more delegations
-for a passed deadline than for their wait, so their backlog reached seconds. Orders, count reports and queries for counts are never refused, and they grow with the
-incidents that got a limit. A hub also reads each socket in order, so an order cannot overtake. I expect that a queue per class behind the sockets is needed; it is not built.
+The manual has the [current figures](../docs/performance.md#overload). In the last row above, 136 of the 183 incidents that were closed with five or more limits were from the first 16 s. An admitted first round causes about
+twelve further requests at a hub over the next 10 s, so the queue admits too many at first, and few afterward. Both replicas of a victim send each close to each holder, which is about half of
+those requests. Of the incidents that did not say `busy`, most listed `timeout`, probably because they were closed during a round: a refusal is reported only once its request has ended.
 
 ### The slow alliance
 

@@ -31,3 +31,9 @@ The ingress now refuses for capacity before it evaluates.
 A capacity aggregate first merged its hosts' incidents, which widened their rules at every member. It now limits
 at the refusing member only. With 16 or more refused incidents it still merges them: a driver for each host and
 for each member's aggregates would exceed the 1,024 open incidents.
+
+## Regrouping in a burst
+
+Each alert regrouped all records within its outermost enclosing one, so a burst into one aggregate was quadratic. A new host's groups depend only on the records
+that enclose it, unless one of those was alerted again after an aggregate's burst. The catalog now groups that chain alone, and inserts the host. Adding 2,048 hosts to one
+aggregate, with a read after each, took 7,188 ms of CPU time before and 46 ms after (one run each of the catalog alone). Other changes still regroup the whole aggregate.

@@ -9,7 +9,10 @@ indexes.
 **Fix.** A start needs no free space, checks the database's integrity and rebuilds its indexes. A read error holds back
 only that writer's events, and a process whose own events are unreadable takes a new writer identifier.
 
+The registers brought part of the bug back: a change was confirmed by a flush of all writers' events, so it waited 2 s for the
+unreadable ones and reported one copy. The log's own test still passed, because it appends. A change now counts the copies of its own event.
+
 **Cost.** An integrity check of up to 8 MiB of events at each start.
 
 **Test.** `SqliteStorageTest.OpensWhileNoFileCanGrow`, `SqliteStorageTest.RebuildsCorruptIndex`,
-`EventArchiveTest.MissingFilesDoNotStopReplicationOfNewEvents`.
+`EventArchiveTest.MissingFilesDoNotStopReplicationOfNewEvents`, `IncidentTest.UnreadableOldEventsDelayNoChangeAndHideNoCopy`.

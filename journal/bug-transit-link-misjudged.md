@@ -13,3 +13,8 @@ ceiling. Labelled floods use the balance; using it for the rate test limited a c
 **Cost.** None measured.
 
 **Test.** The schedule files `repeated-packets-in-transit`, `transit-clients` and `outbound-rate-underestimated`.
+
+**Several first entries.** Identical packets can enter at several members, but only the last entry in link order was kept for
+each sample. On the other outbound links the sample counted as transit, which scaled their counts to 0 and ended their limits
+during the flood (`varied` 211102121). A sample is now never transit on a link that is one of its first entries
+(`TransitCounterTest`).

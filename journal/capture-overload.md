@@ -24,7 +24,23 @@ jump may be an outage or a restarted counter.
 A starved reader's rates were still off by 19 to 99%. A slice's count, its lost packets and its lag came from different moments: losses were reported only after up to
 20 ms of reading, the lag had the resolution of the thread's pauses, and an overflow moved it to zero while the ring was full. A drain now ends at its first skip, the lag is interpolated
 between marks, and an overflow counts when the reader reaches it. With drains of up to 1 ms instead, a reader that paused for 250 ms was still 31 to 48% off in `OverloadTest`.
-A rate's window also extends until it has a second of arrivals. With real daemons, the median error of a run fell from 17 to 67% to 3 to 10%, in four runs each, but single readings are still off by 100%.
+A rate's window also extends until it has a second of arrivals. With real daemons, the median error of a run fell from 17 to 67% to 3 to 10%, in four runs each, but single readings were still off by 100%.
+
+I had blamed the coarse arrival time. The causes were three others, of which `OverloadTest` reproduces the first two:
+
+| Cause | Fix |
+|---|---|
+| A drain reported its lost packets, made several system calls, and only then reported its progress. A slice that ended between the two had the packets without their time | The recorder applies both under one lock |
+| A second without a read counted as a silence of the link, so the next packets were spread over it, although the arrival time had done so already. Rates were up to 66% too low | A growing lag is no silence |
+| The watches' counts were taken under another lock than the slice's | One visit takes all |
+
+In three runs with real daemons before and nine after, a run's median error fell from 9 to 15% to 0 to 5%. The largest error of eight runs was 2 to 24%, against 17 to 26% before, and in one run a reading was off by 100%.
+I did not catch that one's cause. A reader that gets no CPU time for 3 s gives such a reading in `OverloadTest`, so the window now extends by the lag.
+
+A loss that waits for packets to stand for it now also expires in arrival time, not after 500 ms of the reader's pause.
+
+A `capture_drops` gap of one bucket with a `lost_fraction` of 0 was no loss. It was the gap of a flow with a partial checksum, which one packet in 65,536 has by chance, and its fraction was a constant.
+It is now the bucket's uncertain flows per packet.
 
 ## Handshakes
 

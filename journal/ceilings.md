@@ -45,6 +45,12 @@ were named 30 s later, beside the next flood. A probe cannot take the end of the
 | The freeze ends 25 s after the last query, unless the last minute had a second above 0.6 ceilings | Chosen. With the 8 s of a raise, it covers the longest interval between rounds, 30 s. Clients that rise earlier stay unlearned for 90 s, because a flood during an outage looks the same |
 | The same for profiles | Failed: an earlier flood had raised the ceiling to 460 pps, so the profile learned a later one of 50 pps |
 
+## A prefix that is published again
+
+A withdrawal discarded the prefix's ceilings, and the watch of its incident then prevented learning, so the next UDP flood stayed `undecided`.
+A prefix now keeps them while it has been watched since its withdrawal, since the watch had frozen them anyway. Ending the watch instead would learn
+a running flood as normal. Keeping them for a fixed time would give stale ceilings to a prefix that has moved to another member.
+
 ## Peaks
 
 The peak is compared with the ceiling, so it errs the other way: an estimate loses 4 standard errors, and

@@ -142,3 +142,12 @@ the renewal too. This seed and 3215026 then passed in 5 timings each.
 | Seed | Cause | Fix |
 |---|---|---|
 | Focused 4231755 | A repeated packet's reentry was named as an ingress. The next driver had never seen that link's flood rate, so what the first limit passed counted as a flood. Letting a driver without a path step down did not help | The link's own reported peak of the last 60 s counts too |
+
+## A second driver's hold time
+
+A replica that resumed from a pause began to drive before it had read the other's reports, and stayed the driver. It dated the flood of each lease that it
+discovered to that moment. Counts usually correct this, but a member omits an idle link, so a rule stayed for 95 s after its flood (history seed 30431).
+A driver now takes the flood's age from a second driver's report, unless it has seen the flood itself. The driver that steps down sends a last report.
+
+History 93008 showed the same effect after a partition. The isolated driver had assumed that the flood went on, stayed the driver, and passed that time to the other.
+Such an inferred time now yields to an earlier one from the other driver, and replaces none at a driver that has had the member's report.

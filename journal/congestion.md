@@ -82,3 +82,8 @@ manager after ten minutes. Hence `poll_until_s`.
 
 The median limit of the incident benchmark is 10 ms later than with 3ceab89. With one incident at a time the two differ by at most 7 ms in either direction, so
 the cause is probably CPU time. Profiles on a shared host showed no single function: `PrefixIndex`'s constructor and the flow table rose most, by 0.8% and 0.4% of the samples.
+
+## A takeover without counts
+
+A victim that received nothing withdrew its limits 65 s after its last count, if a replica took over 10 to 20 s after that count. The new driver inherited the flood's time, but
+dated the last count to the takeover, so the flood seemed to have ended before the counts did. It now dates that count by the flood, unless the report shows a low one.

@@ -386,3 +386,182 @@ The steady window of 10 s was shorter than the audit interval of 30 s. A window 
 Four queues cost `af_packet` 1.18 times one (target 1.4). `xdp` costs 0.21 and 0.13 of `af_packet` (target 0.25). It **misses** that without `discard_frames` (0.6), or if veth's
 own cost of XDP is added (0.37 and 0.31). Up to 0.8% of the frames were missing in the runs without `discard_frames`, for an unknown cause, and none in the others. A veth carries about 0.5 Mpps per queue, so the process's
 column is mostly fixed costs.
+
+## Before the measurements of 0.5.0
+
+The manual's sections until they were measured again on 891aaa60 and 14f7f923.
+
+### From alert to limit
+
+`bifrost-bench incident --seed 730117 --labs 1 --fault-labs 1 --waves 2` plays 40 networks and 600 probes, with 20 ms round trips and waves of 20 floods. A time ends
+with the rule at the last reachable entry of 1% or more. A run has 40 incidents without faults and 40 with killed or frozen managers, so its p99 is its slowest
+incident. Ranges are over three alternating runs on a machine that ran nothing else, with 8 to 90 s of CPU steal time.
+
+| Measurement | Target | Commit 582e8497 | 3ceab89 |
+|---|---|---|---|
+| Limited, p50; the propagation floor is 0.04 s | 0.075 s | **Missed:** 0.080–0.082 s | 0.077–0.082 s |
+| Limited, p99 | 0.14 s | **Missed:** 0.17–0.19 s | 0.17–0.25 s |
+| The same with failing managers | 0.3 s | 0.28, **0.32 and 0.33 s** | 0.40–0.78 s |
+| Named, p50 | | 0.150–0.159 s | 0.152–0.160 s |
+| Named, p99 | | 0.19–0.22 s | 0.21–0.40 s |
+| Flood removed: mean; worst incident | 98% | 99.3–99.5%; **97.4**–99.2% | 99.5%; 99.1–99.2% |
+| Legitimate connections lost | Under 1% | None | None |
+
+No run limited an innocent link or missed a reachable entry. One run of 3ceab89 listed an innocent link.
+
+Release 0.4.0 was [faster](earlier-figures.md#cost-of-the-fixes-since-040) with another seed on another day: a p50 of 0.063 to 0.065 s, and a p99 of 0.10 s.
+On a [shared host](earlier-figures.md#from-alert-to-limit-040), its p99 reached 0.55 s, or 2.1 s with failing managers, and a run with 1,022 s of steal time missed 32 entries.
+With `--fault driver`, `probe` and `transit`, its slowest incidents took **0.31**, 0.24 and **2.58 s** (target 0.3 s, one run each).
+
+### Congested links and slow parts
+
+`sudo bifrost-bench congestion --incidents 12` plays floods of four entries, 2 s apart, with 40 ms round trips. The victim reaches all other members
+through one hub. A time is that of a run's slowest entry, and a range is over three runs that alternated with 3ceab89 (`--program`) on an otherwise idle machine.
+The first four cases have 40 networks (commit 79175f25), and the others 20, five cases at once (5430baf6). No run had a lapse or an innocent limit.
+
+| Case | Target | Named | Limited | 3ceab89: named | 3ceab89: limited |
+|---|---|---|---|---|---|
+| No loss | | 0.43–0.69 s | 0.38–0.58 s | 0.46–0.63 s | 0.37–0.56 s |
+| 50% loss toward the victim | 1 s | 0.47, 0.48 and **5.2 s** | 0.34, 0.35 and **5.4 s** | 1–6 incidents never | 0.39–3.2 s |
+| 90% | 5 s | 0.52–1.3 s | 0.34–0.87 s | Never | 6–12 never |
+| 50% toward the hub | 1 s | 0.44–0.60 s | 0.29–0.37 s | 2–10 never | 11 s, or 3–10 never |
+| 90% and a queue of 200 ms | | 1.0–1.2 s | 0.33–0.36 s | Never | 7–9 never |
+| 90%, and the victim's managers restart | | 0.44–0.54 s | 0.32–0.34 s | Never | Never |
+| Path MTU of 1,400 bytes without ICMP | | 0.64–0.67 s | 0.56–0.58 s | Never | Never |
+| A firewall forgets the connections | | 0.39–0.50 s | 0.33–0.36 s | 5.0 s | 5.0 s |
+| 10 Mbit/s | | 0.44–0.67 s | 0.38–0.56 s | 0.43–0.63 s | 0.37–0.56 s |
+| 300 ms round trips | | 2.4–2.5 s | 2.0 s | 2.0–2.4 s | 1.6–2.0 s |
+| One of two hubs is down for 8 s | | 0.60–0.64 s | 0.55 s | 0.62–0.63 s | 0.55 s |
+| 30% of the members are down for 8 s, which their entries' times include | | 8.0 s | 7.9–8.1 s | 8.0–8.1 s | 7.9–8.0 s |
+| Every `fsync` takes 500 ms; the name arrives with the alert's response | | 2.5 s | 0.55–0.56 s | 6.9 s | 0.37–0.40 s |
+| 150 alerts in 1 s, and routers that change 250 rules/s | | 4.3–5.3 s | 3.7–4.6 s | 3.9–5.1 s | 3.5–4.5 s |
+
+The run that **missed** at 50% had 451 s of CPU steal time, and the other two under 13 s. A run's first incident is usually its slowest, because TCP's window is
+still small: without loss the median limit takes 0.12 s. With six networks, no lease lapsed in 10 minutes at 90% or 100% loss, and a dead victim's leases ended
+after 58 s (one run each). An independently written checker gave the same times within 21 ms for six cases; on its busy host, the members' outage took 11.3 s.
+
+In an hour with 1,800 incidents at six networks (commit 132c1558, one run on a shared host; `--incidents 1800 --usage` plays the same), all 7,200 entries were limited
+within 1.1 s, and no rule or descriptor remained. The target of no growth is **missed**, because closed incidents are [kept](../docs/disk-formats.md) up to a count.
+From minute 10 to 60, the victim's managers grew from 45 to 59 MiB, its enforcer from 22 to 30 MiB, and its probes from 161 to 176 MiB. With 16,000
+stored closes, an incident costs an enforcer 3.3 ms of CPU time from its grant to its close (three runs of 20 incidents).
+
+### Cost of an incident
+
+`bifrost-bench cost --seed 730119 --first-incidents 2 --steady-window-s 30` plays 40 networks and 600 probe processes, with 80 ms round trips and 12 entries per flood. It subtracts
+an equal interval with the floods and without incidents. The first 3 s include the lab's polls of the API. The steady state, 16 to 46 s after 20 alerts, does not, and has
+one [audit](../docs/incidents.md#steady-incidents) per incident. Ranges are over three runs that alternated with 3ceab89 (`--program`) on a machine that ran nothing else.
+
+| Per incident | Target | Commit 582e8497 | 3ceab89 |
+|---|---|---|---|
+| First 3 s: managers' CPU time | A fifth | **Missed:** 0.66–0.70 s | 0.60–0.62 s |
+| Probes' CPU time | | 0.49–0.60 s | 0.49–0.52 s |
+| Enforcers' CPU time | | **Slower:** 34–39 ms | 15–20 ms |
+| Bytes; frames | A fifth of the bytes | **Missed:** 18.5–18.6 MB; 5,080–5,140 | 19.9–20.5 MB; 3,880–4,110 |
+| Managers' fsyncs | A fifth | 41–44 | 230–255 |
+| Steady state: managers' CPU time | 2 ms/s | **Missed:** 9.6–10.6 ms/s | 33–35 ms/s |
+| Bytes; frames | | 45–46 kB/s; 67–69/s | 194–196 kB/s; 335–344/s |
+
+The benchmark understates the probes' CPU time, because a limit also spares them the flood. A window under 30 s, like the default of 10 s, can omit the audit and
+[understate](earlier-figures.md#cost-of-an-incident-at-008957a1) the steady state.
+
+### Overload
+
+`bifrost-bench overload --seed 7` gives each manager of the 4 largest of 40 members 5% of a core. Each incident has 6 entries and closes after 10 s, and
+5 further ones last throughout. One run each, at commit 008957a1 on 8 cores. No innocent link was limited.
+
+| `--rates` (alerts/s); `--duration-s` | Fully limited incidents/s | Limited entries/s | Others: listed `busy`; not | Lapses |
+|---|---|---|---|---|
+| 3; 20 | 3.0 | 18 | 0; 0 | 0 |
+| 6; 20 | 4.65 | 32 | 18; 9 | 0 |
+| 40; 15 | 2.8 | 63 | 171; 387 | 0 |
+| 15; 62 | 1.2 | 32 | 333; 524 | 15 |
+
+The targets of 80% of the peak, `busy` for the rest and no lapse are **missed**. The [journal](admission.md#a-queue-behind-the-sockets) has the causes.
+
+### Clients on a flooded link
+
+`sudo bifrost-bench clients` runs two members on Linux routers in network namespaces. A flood of 20,000 pps shares a
+link with kernel TCP clients (200 connections/s, half from new networks), which succeed if they have a response within 3 s.
+The victim serves 5,000 SYNs/s, and 54 to 61% succeed without limits. FlowSpec and socket rules go to a test router, a *basic*
+socket router having no optional feature. Ranges are over IPv4, IPv6 and the kinds of sources, in one run on a shared machine:
+
+| Flood | Back ends | Clients with limits | Flood removed | Target |
+|---|---|---|---|---|
+| Fixed fingerprint | All | 100% | 99.4–99.5% | 95%, 95% |
+| Copies of the clients' SYNs | nftables, XDP, socket | 100% | 99.5% | 95%, 95% |
+| | FlowSpec: internal; random; clients' prefixes | 100%; 75–77%; 57–60% | 99.5%; 71–76%; 76% | No worse |
+| | Basic socket | 56–59% | 76% | No worse |
+| Copies from clients' addresses, each sent twice; steady or growing | nftables, XDP, socket | 59–75% | 69–82% | No worse |
+| | FlowSpec, basic socket | 54–71% | 68–76% | No worse |
+
+The cells with copied SYNs and a finite victim were repeated after other jobs had disturbed the first run.
+"No worse" allows two points over all clients, about one standard error. One FlowSpec cell lost 2.3; in phases of 60 s, the six
+closest cells changed by −1.8 to +1.5. With SYN cookies all clients succeeded, and a flood that no rule can separate passes.
+
+With `--captures`, every back end removed 97.4 to 99.5% of five floods from L.F. Haaijer's DDoS Packet Capture Collection (2022),
+and under 0.1% of the ordinary packets. The DNS flood has two **misses**: a basic socket router drops 35 to 52% of the ordinary DNS
+packets, and if the alert comes after 14 s instead of 8 s, only 96.7 to 96.8% is removed (target 97%).
+
+### Built-in detector
+
+`sudo bifrost-bench clients --detector-threshold-pps N` times the flood's first packet to the first rule (target 0.5 s), with
+no delay between the members. Nine floods on a shared machine took 0.24 to 0.41 s at ten times the threshold. The target
+is **missed** nearer to it: 0.34 to 0.56 s at four times, and 0.58 to 0.88 s at twice.
+
+### Traces
+
+With `bifrost-bench trace --runs 1 --phase-s 4` (0.1.0, three runs), 40 networks trace 640,000 to 669,000 samples/s in
+uploads of 4,096 packets, with no wrong path. Uploads of one packet reach 2,300 a second, and classic traceback 3,100 to
+3,800. At ten times its capacity, a manager keeps its goodput and answers the rest with `busy`.
+
+### Probes with many links
+
+`bench/probe_links.py` sends 500,000 packets/s in all, divided among the links by Zipf's law. Medians of three runs on a shared machine:
+
+| Links | Processes | Threads | Idle MiB | Busy MiB | Idle CPU, ms/s | CPU per packet, ns |
+|---|---|---|---|---|---|---|
+| 1 | 1 | 2 | 10 | 16 | 0.4 | 84 |
+| 15 | 15 | 30 | 33 | 51 | 7.3 | 277 |
+| 15 | 1 | 2 | 3 | 15 | 0.9 | 209 |
+| 512 | 512 | 1,024 | 1,127 | 1,203 | 209 | 1,233 |
+| 512 | 1 | 2 | 32 | 99 | 20 | 1,505 |
+
+At 512 links, most batches hold a few packets, so sharing a process does not lower the cost per packet.
+
+### Published prefixes
+
+`bench/published_prefixes.py [--source bmp]` publishes 800,000 scattered /24s and 200,000 /48s at one member, with a ROA each from StayRTR. Times run until
+a member two hops away protects them. Three runs per source on a shared host, whose load was far above its cores during the third.
+
+| 1,000,000 prefixes | API | BMP |
+|---|---|---|
+| The whole list | 2.7, 3.0 and 3.9 s | 4.8, 5.6 and 13 s |
+| Bytes to each neighbor | 3.5 MB | 7.1 to 13 MB |
+| One more prefix, 5 per run | 0.5 to 2.4 s; 36 to 50 kB | 0.8 to 2.4 s; 36 to 50 kB |
+| CPU time of that change at a hosting manager | 0.3 to 0.5 s | 0.3 to 0.5 s |
+| Memory of a hosting manager; 237 MiB with the ROAs alone | 402 MiB | 408 to 443 MiB |
+| Memory of the publishing manager | 493 MiB | 500 to 606 MiB |
+| Further memory of a probe | 13 to 30 MiB | 17 to 37 MiB |
+| Restart without a cache | 1.0 to 1.2 s | 0.9 to 2.7 s |
+
+Idle managers exchange no publications. With `--members 40 --prefixes 10000`, a change crosses a chain of 39 hops in 2.1 to 5.8 s (one run of five changes, on loopback).
+
+### Event log
+
+`bifrost-bench history` stores 100 incidents and 300 hosted leases a day, which add 53 MB a year to the archive.
+The database stays at 12 MB. After ten years, a manager starts in 0.16 to 0.28 s, and a replica with an empty disk catches
+up in 103 to 144 s (two runs).
+
+### Incident lists
+
+`bifrost-bench lists` stores 10,000 incidents of 10 entries each, and repeats each request 15 times. The figures are the medians of three runs' medians, on a busy shared host.
+
+| Request | Before the summary cache | Now |
+|---|---|---|
+| The latest 1,000 incidents | 251 ms | 5.2 ms; 202 ms for the first request after a start |
+| Open incidents | 11 ms | 0.2 ms |
+| One old day | 35 ms | 8.4 ms |
+| One destination | 18 ms | 7.0 ms |
+| A scoped token with many incidents | 83 ms | 8.1 ms |
+| An old incident's timeline | 2.6 ms | 3.2 ms |
+| The audit log of one old day | 1.8 s | 56 ms, and 0.5 s at most (one run) |

@@ -38,13 +38,13 @@ That is one run in simulated time without CPU limits, and includes the change to
 
 | First round | MB in the first 3 s | Manager CPU | Limited, p50 |
 |---|---|---|---|
-| 4,096 samples (**kept**) | 17.9, 19.4, 18.3 | 0.85, 0.49, 0.65 s | 0.29, 0.35, 0.21 s |
+| 4,096 samples | 17.9, 19.4, 18.3 | 0.85, 0.49, 0.65 s | 0.29, 0.35, 0.21 s |
 | 1,024 | 6.2, 6.9, 6.5 | 0.59, 0.45, 0.58 s | 0.23, 0.23, 0.21 s |
 
 I had expected the small round to double the time. It did not, because the smallest of the generator's 12 entries has 2.7% and expects 27 matches.
 An entry of 1% expects 10, and would need a second look, which costs a round trip. If its flood has ended, that look must draw the same 3 s again, and
 the present rounds only draw newer packets. Nor does the threshold for unexplained traffic suffice: 6% of such entries have five samples or fewer.
-That second look is not built, so the first round keeps its size. It is the largest known saving in bytes.
+[sequential-looks.md](sequential-looks.md) has the second look that was built later.
 
 Later rounds are sized by the remainder: 41 samples for an entry with 1% of the flood, among what still reaches the victim. This was not measured,
 because at the lab's rates the remainder has fewer packets than that.

@@ -94,3 +94,17 @@ runs for one year and one for ten, on a loaded machine; the ten-year figures in 
 | Catch-up of an empty replica | 9.7 to 11.6 s | 11.1 to 13.2 s | 107 s | 144 s (103) |
 
 The archive, a search of all of it and a catch-up remain linear in the number of audit records.
+
+## A search by time
+
+`bifrost-bench lists` took 1.9 s for the audit log of one old day, because the scan parsed every later event. The log is ordered by logical time, which is no
+bound on a record's time: a restored record is written long after its change, and a clock can have been ahead.
+
+| Option | Verdict |
+|---|---|
+| Start the scan at the logical time of `until`, plus a margin | Loses those records |
+| A table of the last logical time per hour | A release that lacks it could write events without it, and nothing would show that |
+| **The earliest record time of each archive file** | Chosen. Files never change, and a missing row only causes one read of its file |
+
+The search now takes 56 ms at the median, and 0.5 s at most (one run of 15 requests on a busy host). One restored record makes the searches for its day start
+at its file. A search with `destination` still reads all earlier and later openings.

@@ -14,6 +14,11 @@ compared filters, each by another shortcut, and one of them was asymmetric.
 
 `is_fragment` has both values, although rules need only `false`. Without `true`, the intersection of `tcp_syn` and `fragment` is no filter.
 
+Linux gives a host's connections to one service ascending ports, so two client hosts can stay below port 49152 for a whole profile. A flood's first SYNs, whose
+handshakes were unknown, then got the signature "source port not 32768-49151", and the rest a second one. Those clients would have reached the matched ports later.
+One ephemeral range with 16 ports from under 16 networks now implies the other. The smaller first look and the profile's longer learning delay were suspected; the
+unit test shows the signature without either. Merging the two ranges for all profiles was not tried, because it would weaken signatures beside many Windows clients.
+
 ## Algebra
 
 `contains`, `intersects` and `intersect` turn a filter into one set per field. A condition on a port, flag or window also restricts the

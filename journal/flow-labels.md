@@ -72,8 +72,19 @@ of two or three runs on a loaded Zen 5. Each row includes the ones above it:
 | A loop of its own for established segments | 11.2 |
 | 16-bit tags compared in one word, and the prefix search in vectors | 7.4 |
 
-The case then reached 28 Mpps where it had 16 to 23, but 3ceab89 has 53 to 71 on that machine. What remains is about 15 ns for each sent packet: five dependent multiplications for the key and its hash,
-and one line of a 4 MiB table. Vector keys would save perhaps a fifth. Reaching 3ceab89 needs a table that skips most packets, which leaves their flows unproven.
+The case then reached 28 Mpps where it had 16 to 23, but 3ceab89 has 53 to 71 on that machine. Two further changes, in Mpps over three alternating runs:
+
+| Change | Machine | Before | After | 3ceab89 |
+|---|---|---|---|---|
+| Four whole hashes per line, compared in one SSE2 vector. The same idea had lost in scalar code | Idle Zen 3, which has no AVX-512 | 25 to 28 | 26 to 32 | |
+| Also the keys and sequence numbers of eight packets at once, with AVX-512 | Shared Zen 5 | 30 to 32 | 35 to 47 | 54 to 73 |
+
+On a second idle Zen 3, whose memory was slower, the result was 23 to 27 against 3ceab89's 48 to 51, so the first row's gain is within the noise between machines.
+Both rows include a shortcut for IPv4 in the search for pseudowires, which changed nothing in the profile (2.2% before and after).
+
+3ceab89's rate is **not** recovered, and the table is not the only reason. Of a profile's samples on the Zen 5, of which about 72% are timed, the table's update has 11% and its keys 3%, where both had 21%. A third of the update is the
+wait for one line of a 4 MiB table. The test for partial checksums has 6% and the search for pseudowires 2%, and 3ceab89's profile shows neither. Reaching its rate
+needs a table that skips most packets, which leaves their flows unproven, and `offloads = "off"`.
 
 **ACK floods** were reported to cost many times what SYN floods do. `victim_acks_45m` does not show that: 54 to 56 Mpps against 51 to 53. Neither do IPv6, a single flow or 4 Mpps. The one path that I
 found to favor SYNs is a flood that forges the member's own sources, since the table takes four times as many ACKs a second as SYNs. That was not measured before these changes. Now a

@@ -49,3 +49,25 @@ more than one round: 330 signature checks are four passes over the 40 members. F
 
 At 1,000 members with 1,000 alerts, one amplifier remains. A member whose summaries are late or have a gap asks for the samples, so a survey's candidates
 rose from 92 to over 300 once probes lagged. Such a member should answer with its gaps instead. That is not built.
+
+## After the sequential looks
+
+`perf` on all 80 managers of `bifrost-bench cost`: the 3 s after an alert less the 3 s before, as the mean of two incidents with a [first look](sequential-looks.md). The profiler raises
+the total from 0.55 to 0.73 s.
+
+| Part | ms | Cause |
+|---|---|---|
+| The other managers' main threads | 339 | Three rounds. Each asks nearly all 600 probes for a summary, which makes 1,800 of the 2,170 calls to probes |
+| The driver's main thread | 212 | About half is an even load, which fits the views for the lab's 71 polls of the API |
+| The driver's other threads | 99 | Mostly the JSON of those polls |
+| The other managers' other threads | 76 | SQLite, `fdatasync` and the lab's network emulator |
+
+No function of the product has 2%. A quarter of the samples left the number of frames as it was, and the frames are the cost: one round alone takes about the target of 0.12 s, and the polls more.
+
+| Idea | Why it is not built |
+|---|---|
+| The history's round uses the first round's summaries | Each replica has its own, so it saves about 300 calls. A mirror's backlog that arrived between the two rounds would be missed |
+| Skip the history if the links' peaks show no other entry | A busy link's rate table is a sample, so its peak proves no absence |
+| Skip the round after the limits | It measures what the rules pass. Postponing it only moves its cost out of the 3 s |
+
+What the slowest incidents of `bifrost-bench incident` wait for is still unknown, because that takes an idle machine.

@@ -9,7 +9,7 @@ conclusions knows about sharing. What costs per process is shared:
 |---|---|---|
 | Connection | `Envelope.link`, which is empty for the link named like the probe, so a single-link probe is unchanged on the wire | A certificate and connection per link |
 | Digests on disk | One segment log and one sync. A record names its link, and has format version 3 so that an earlier program skips it | A directory per link: 512 syncs a second |
-| Ceilings and profiles | Rows of one SQLite database without syncs. A power loss returns to an earlier state | Files per link, with two syncs each |
+| Ceilings and profiles | Rows of one SQLite database, with one checkpoint every 5 s on the disk thread | Files per link, with two syncs each. No sync at all: a power loss lost the profiles |
 | Filters | One per link, direction and bucket | One for all links, keyed by link: a flooded link would add false matches to the others and evict them |
 
 ## A LAG

@@ -86,9 +86,23 @@ the first use of the filters' pages is slow in this virtual machine.
 - A buffer of 256 MiB did not help on a loaded machine, where the senders fell a second behind. Waiting lookups then delayed the rotation of buckets until staging overflowed.
 - A capture thread no longer prefaults a new staging area under the lock. The gain was not measured on an idle machine.
 
-This is not solved. At that rate, use the `xdp` input, which needs two thirds of the CPU time and counts its losses exactly.
+### A buffer in the probe
+
+More readers did not end the gaps. With four threads on six cores of an idle Zen 3, all six runs still had a third of their answers `stalled`, although no sender was over 19 ms behind. A third is what one gap in a run's
+first second gives, since later lookups keep asking about that time. A profile by 100 ms showed extra work at the flood's onset, in growing and halving the sample of SYNs. The kernel's buffer is
+bounded by `tcp_rmem`, which the probe cannot raise, and holds 10 to 50 ms of such a stream.
+
+Receiving is a quarter of a reader's time. A reader that has recorded 1 MiB of a stream and finds more now moves the rest into prefaulted memory, and records it from there with the arrival times of its read.
+Lookups wait for it as for any lag. A reader that keeps up copies nothing more than before.
+
+With the buffer, 2 of 6 runs on an idle Zen 3 had no unknown answer, against none of 13 before, on another VM. Three had a `stalled` gap, and three overflowed the staging memory, which no earlier idle run had.
+A reader that catches up exceeds 45 Mpps and releases its waiting lookups at once, which probably delays the rotation of buckets; that was not traced.
+
+Three threads on four Zen 3 cores have little headroom with or without it: the probe takes 3.1 to 3.7 cores there. The copy from the socket is 11% of the busy time, hashing 7%, and splitting
+records, the checksum test and parsing 4% each. No single item is left that would free a core.
 
 ## Open
 
 - Reusing the memory of expired buckets and writing segments with `O_DIRECT` would address the largest
   item of the profile.
+- Staging drops packets if the event loop is 190 ms late at 45 Mpps. A capture thread should wait instead, now that its ring is deep. That is the next step for pcap streams.

@@ -77,3 +77,9 @@ it decodes and validates the changed member's whole list, mostly in binary searc
 alone, 28 MB are our table; I did not separate librtr's trie from what the allocator keeps. I did not run 1,000 publishing members on real daemons.
 
 The BMP and publication fuzzers each ran for 4 minutes under ASan and UBSan without a finding. Disabling the version comparison or the maximum length fails the unit tests.
+
+## A manager that is catching up
+
+A replica with an empty disk ended its member's limits for published prefixes, because it took a missing prefix for a withdrawn one. A checker (a model) saw the gap, 0.2 s
+while the victim was reachable. An old disk cannot be recognized, so after every start a missing prefix now gives the transient refusal `unavailable`, and ends nothing.
+Ending only leases whose authority this process had seen would need no timer, but a prefix that was withdrawn during the downtime would then keep its limit until the expiry.

@@ -73,11 +73,18 @@ With 500 incidents of one victim at one ingress, two members away, the ingress's
 used 0.76 ms/s per incident, of which 0.65 at the victim. At 150 alerts a second, none was refused. Two alternating runs of that burst limited the slowest 1% after 5.6 and 2.4 s at
 fbc5d126, and after 5.0 and 0.8 s with these changes; the host's load differed more than the versions.
 
+## Wakeups of routine orders
+
+A report or a renewal has a few frames, but each hop treated it as urgent: it pinged its neighbor when a reply needed more than one hop's round trip, and woke every 10 ms
+meanwhile. The origin now marks periodic reports and plain renewals, which get no ping and a check every 200 ms. A frozen replica delays them by up to 0.4 s more.
+
+`bifrost-bench cost --seed 730119 --networks 20 --shared-probes --first-incidents 0 --steady-incidents 10 --steady-window-s 30`, in three alternating runs
+on a host with a load average of 40 to 140, gave 7.4, 11.9 and 9.6 ms/s per incident before, and 5.1, 8.2 and 7.7 after.
+
 ## What stands in the way
 
 - **2 ms/s for an incident with ten ingress members of its own.** Batches help only where incidents share both members. Each pair otherwise needs two reports and a renewal
   per 20 s, each a signed round trip over about three hops. An acknowledgment that carried the renewal would save a third.
-- **Renewals still lapse behind an overloaded hub.** `bifrost-bench overload --networks 12 --rates 20 --hubs 2` offered 13 times the goodput, and 21 rules of the five standing
-  incidents lapsed. The logs show orders that time out, and then none at all, which fits a victim without a fresh nonce. Admission probably cannot help, because an order first waits in the
-  hub's socket behind the samples. Two untested remedies: a connection of their own for orders, and a renewal with an [aged nonce](congestion.md#total-loss) whenever a lease nears its
-  expiry, which needs only one direction to deliver within 10 s.
+- **The audit.** Each 30 s it costs 40 members a signature check, a signature and summaries from their probes. I estimate that at the whole budget of 60 ms.
+
+Renewals behind an overloaded hub have [their own entry](admission.md#a-queue-behind-the-sockets).

@@ -60,10 +60,27 @@ The tests replay the five named cases at a fiftieth of the rates. At that scale,
 
 ## Unseen seeds
 
-Seeds 5001 to 5200 ran once, with the gate, and four missed a goal. Only 5099 was examined.
+Seeds 5001 to 5200 missed a goal in 4 cases at commit da016506, and 6001 to 6200 in 7 at 923a3717. After the first six changes below, 6201 to 6400 missed one in 5.
+Each row is one run at a tenth of the rates. The changes were measured together, but each seed has only its own cause.
 
-| Seed | Result | Probable cause |
+| Seeds | Result | Cause | Change | After |
+|---|---|---|---|---|
+| 5099, 6040 | Rules on a crowd | The victim's ceiling has a larger sampling error than its links' have. In 5099 the difference of 5.6% passed for a link that had not risen | The peaks may differ by a fifth | No rule |
+| 5133 | Clients lose 27.4%, against 26.0% | A SYN flood took its part of `capacity_pps`, although its rules passed 45 pps | A vector gets what the others leave | 22.5% |
+| 5134 | 2.4%, against none | A game ignores packets outside its sessions, which passed for saturation and halved the budget | Only a service with one answer per request lowers the budget | 0% |
+| 6164 | 7.8%, against 2.3% | One link grew 8 times, while the whole load was a quarter above the crowd | The crowd's budget applies to all links | No rule |
+| 6037 | A SYN rule on an innocent link | A flood without a signature filled the link and dropped its ACKs | Any other flood explains shared failures | No such rule |
+| 6154 | 96.0% of a flood removed | A length was preferred to the ports that cover the whole flood, because it kept 97% of the samples | It must keep 99% | 99.5% |
+| 6046, 6242, 6326 | Rules on a crowd | In 6046 the SYN-ACKs of its new connections rose 4 times, and the rest 1.9 times. The other two were not traced | A rare vector follows the main one, and shares its budget | No rule |
+| 6207 | Saturated for 85% of the time | A small entry stayed under 8 times the signature's normal rate at the whole destination | That rate is at most the link's earlier peak | Goals met |
+
+The earlier guess for 5099, that the links' growth was not measured, was wrong. For 6046, the main vector's growth alone was not enough. Giving rare vectors the
+budget of all vectors without a crowd made their rules count as harmful under the strict policy, so it needs a crowd.
+
+| Seeds | Still missed | Why |
 |---|---|---|
-| 5045, 5134 | Clients lose 2.8% and 2.4%, and nothing without limits | No capacity is set, and the victim could have served an inseparable flood above its budget |
-| 5133 | Clients lose 27.4%, against 26.0% | The rules pass a little less than the resolver can serve |
-| 5099 | Rules on all six links of a crowd within its capacity | The victim's mean rate still exempted the group, so the links' growth was not measured, and a verdict from other samples had only the ceiling as its budget |
+| 5045, 6244, 6256 | Clients lose 2.8% to 7.8%, against at most 2.9% | No capacity is set, and the victim could have served most of an inseparable flood above its budget. Behind a tap, a victim with a smaller link gives the same inbound packets, and needs the rule |
+| 6078, 6184 | Saturated | A copying flood under 8 times the peak, beside a signature, with an asymmetric route and no capacity. L2 (c) protects a crowd with those packets |
+
+Seeds 7001 to 7200 then ran once, and one missed a goal. In 7083, an ACK flood of 1.1 times the normal rate on an asymmetric route got a rule, although the victim
+could have served it: its clients lost 15.6%. It has no capacity either, and was not traced. The earlier seeds that had passed were not played again.

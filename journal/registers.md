@@ -131,6 +131,19 @@ memory file on a full disk. The manager now opens the database exclusively in th
 of the manual's backup. Records that no reply waits for also wait 100 ms to share a commit; [pushed-counts.md](pushed-counts.md#measurements) has the counts.
 With a rollback journal, `synchronous = NORMAL` saves one only with a persistent journal, and leaves a torn journal to a checksum of every 200th byte.
 
+## A write error that precedes a request
+
+A node's last write error ended a request's wait at once, so a close that was repeated just after the disk was freed got 503, and was stored
+250 ms later. An error now counts 400 ms after the request, when the node has retried. Only a change that cannot be confirmed pays that delay.
+Retrying on each request would be exact, but needs the number of the failed attempt on the wire, and lets requests drive writes to a failing disk.
+
+## Reads without the enforcer
+
+An incident's first 3 s cost the enforcers twice the CPU time of 3ceab89. I suspected their new files. With 14 networks, they received 81 messages instead of 10 and
+synced 19 times instead of 12: each of the lab's polls of the API was a read of all nodes. Two managers are a majority without the enforcer, so a read now asks it
+only if they are not, or after 50 ms. A read beside a manager that has just frozen takes that much longer. The enforcers then received 13 messages, and took
+11 ms, against 34 before and 19 for 3ceab89 (one run each on a busy host).
+
 ## Audit records of confirmed changes
 
 A history on real daemons lost an opening's record: the only manager that had it lost its disk, and the enforcer restored the registers. Settings and the

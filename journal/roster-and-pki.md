@@ -110,6 +110,11 @@ revoked the roster's key, and that member then refused every request for good. A
 is not stored, so a restart or a lost disk can only delay the switch. The cost is that one unreachable member delays the revocation of an exposed
 key until the roster changes. Keys that the roster does not list are revoked without a survey, because 3ceab89 never accepted them.
 
+The same mistake remained one level down. One manager answers for its member, and a relay prefers the upgraded one, so a half-upgraded member
+always reported the new release, and its other manager lost the key. The answer now covers all of the member's managers: it has no release while
+a connected replica has protocol revision 1, and says so if a replica is disconnected, which delays the switch like a silent member.
+Asking each manager in turn was rejected, because delegations address members, and relays of 3ceab89 choose the replica themselves.
+
 An exposed CA still needs the signers, because its thief could sign any successor.
 
 ## Packaging

@@ -90,3 +90,17 @@ Reading the scheduler for every way in which a late answer adds a round gave fiv
 | A missing member made the first four rounds urgent, to discover its leases. A large alliance always has one | Status queries ask it |
 | No poll ran during a round, so one of over 3 s looked like an outage of the victim's probes and queued history rounds. Renewals waited too | Steps go on, and only a rise that no samples cover is queued |
 | A standby took over for a missed ping at any time of the first round: 21 to 24 times for 100 alerts at 1,000 networks | From 100 members, only before the query is sent. The next such run had 9 takeovers |
+
+## One retry budget
+
+Each incident backed off alone, so an overload lasted as long as there were incidents. `bifrost-bench overload --seed 7 --rates 15 --duration-s 30`, with each option
+switched on alone in one build. One run each on 8 cores of a busy machine, so the order is a hint and the figures are no more.
+
+| A round that follows a slow one with lost answers | Fully limited incidents/s | Limited entries/s | Unlimited and not listed as `busy` |
+|---|---|---|---|
+| Waits for its incident's backoff | 1.5 | 31 | 47 |
+| Also has the priority of a later round, so that every hub sheds it first (dropped) | 0.8 | 28 | 59 |
+| **Also takes a token of its manager: two at most, and one more every 5 s** (chosen) | 2.6 | 36 | 17 |
+
+A retry returns its token unless it is slow and loses answers too, so the budget does not slow a recovery. I expected the lower priority to be the better budget, because the hubs
+share it among all origins. It probably abandons incidents that are nearly complete. The tokens do little where each manager drives one incident, as with 1,000 alerts at 1,000 networks.

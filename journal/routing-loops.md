@@ -89,8 +89,19 @@ Two later failures made a member link the entry of packets that its peer had "ne
 | Member link with two probes | The far end's match | Was already transit |
 | Member link with one probe | The sample arrived at the peer, and has no other way out of it | Now transit. It was listed as undecidable, but its supposed twin has no match at the peer |
 | The same, and the peer has an unobserved edge link | The same match | Equals a detour over two unprobed links |
-| Edge link, silent in both directions | Nothing | Equals a link that has failed, and whose traffic has moved to the unprobed one (`SilentMirrorOfAnEdgeLinkEqualsAnUnprobedEntry`) |
-| Edge link with a rule (`degraded` 250508470) | The rule's drop counter still rises | Decidable, but not used. The counter is read every 5 s, so two readings can take longer than the deadline for the twin's name |
+| Edge link, silent in both directions since before the flood | Nothing | Equals a link that has failed, and whose traffic has moved to the unprobed one (`SilentMirrorOfAnEdgeLinkEqualsAnUnprobedEntry`) |
+| Edge link that recorded the flood before its silence | The flood's earlier matches on that link | Decidable, but not fixed: a rule ordered on those matches would count the flood |
+| Edge link with a rule | The rule's drop counter still rises | Decidable, but not used. The counter is read every 5 s, so two readings can take longer than the deadline for the twin's name |
+
+If the stall precedes the flood, no decision on the present inputs passes both the schedule and its twin, in which the link fails and its packets take an
+unprobed link of the same member. Every probe receives the same packets at the same times in both, and the silent probe has no evidence for a rule that could count.
+L4 demands the outbound link's name in the twin, and that name is a violation in the schedule. A longer wait only moves the stall at which this happens, and breaks L4
+for every failed link. `AmbiguousScheduleTest` plays such a pair.
+
+That proof was wrongly applied to `degraded` 250508470, which is **decidable but not fixed**. Its flood crosses `x0` from 2.8 s, and the mirror holds its packets only
+from 5.9 s to 28.5 s. The probe has recorded those 3 s, and `x0` is named with 741 matches at 18.9 s. A rule on `x0` would count packets in the schedule and none in the twin.
+The product instead limits `victim0` (out) at 17.1 s, and its order for `x0` is refused with `insufficient_evidence`: 0 of its samples match. A fix would order the rule
+with the earlier matches, and read its counter before it names the outbound link.
 
 The second row has a twin of its own: the peer dropped the packet after a detour. TTLs separate them. A first version compared the means behind
 a limit too, where the two links carry different packets, and limited the transit link after 10 s.

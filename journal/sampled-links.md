@@ -23,6 +23,9 @@ The price is that a sampled entry has no path. A reentry on a sampled link is li
 
 Having the hosting member compare the order's samples with its own headers was dropped: the requester got them from that member, so the echo proves nothing.
 
+The victim's manager crashed when one of its probes failed a flow lookup for such headers: the labeller removed them, and each link's index range stayed.
+A checker (a model) found it by isolating that probe. The batch is now discarded.
+
 ## Measurements
 
 At 1:2,000, from the first packet of a flood. The host was shared, with a load average of about 110 on 32 cores.
@@ -47,8 +50,10 @@ one sample a second is 2,000 pps, and the allowance for that error is 32 times t
 
 A probe's last second does not work. At 1:2,000 a single sample of a client is a second of 2,000 pps, which would renew a limit of 50 pps.
 A fixed window of 10 s follows a flood's start and end 10 s late. The window therefore grows to 100 samples, and stops at a second that differs by 3 standard deviations.
-A test with softflowd twice read 5,720 pps for 4,000. Batches of 286 samples every 1.43 s give exactly that, because their empty seconds looked like the flood's start. A single empty second
-between two full ones now extends the window instead.
+A test with softflowd twice read 5,720 pps for 4,000. Batches of 286 samples every 1.43 s give exactly that, because their empty seconds looked like the flood's start. Letting a single empty second
+extend the window failed for young floods: three batches fit into three seconds before any gap shows. Each batch is now spread over the interval since the previous one, and
+the window ends at the newest batch until the next is overdue. For periods of 5 ms to 1.9 s, the error is under 15% from the second batch on. The records' own timestamps would
+also date the first batch, but sFlow has none.
 
 A flow record counted at its arrival makes a 60 s transfer a one-second spike of 60 times its rate. Counted at its own timestamps, the
 last second is always nearly empty, and the exporter's clock matters. Spreading it over the same duration after its arrival keeps steady rates right.
@@ -58,6 +63,12 @@ last second is always nearly empty, and the exporter's clock matters. Spreading 
 Each sampled link kept the share from its last count, and the probed entries had a total of their own. When an exporter died, its link left both
 totals but kept its share: 118% on real daemons. A flood that was listed at a sampled link and at its member's outbound link made 200%. Shares that
 exceed 100% are now bounded by each entry's part of the listed rates, with the outbound copy subtracted.
+
+## A revoked limit
+
+The outbound limit that replaces a revoked one drops the sampled link's headers before the victim can confirm them. The entry then read `no_flood`,
+and an approval brought no rule back. A lease that awaits approval was already kept by its link's counts, and every declined one on a sampled link
+now is. Its order has no samples, which the hosting member never used. On real daemons, the rule returned 1.3 s after the approval (one run).
 
 ## Frame sections
 

@@ -52,3 +52,5 @@ What remains: a customer that repeats 16 alerts every second adds 16 audit recor
   now stores a last snapshot of every merged target with another destination. A part without one, which an aggregate served, has unknown rates.
 - **A target's alert register keeps only the latest alert,** so it cannot say whether an operator has alerted a customer's incident. The operator's first
   such alert therefore gets a record of its own, which merges like a concurrent duplicate and needs no new field.
+- **Opening the API to customers broke the operator's own commands.** With a private CA, `bifrost alert` on the manager's host failed verification, and `openssl`'s key of mode 600
+  passed `config check` as root and then stopped the manager. The tests had passed `--ca-file` and run every daemon as root. Only a run from the package, with its users, showed both.

@@ -103,6 +103,21 @@ Two older choices did the same. A hub whose probe process was late had every lin
 neighbors, and then sent an answer that the origin discarded for its size. It now forwards over at most four such links and answers `busy`.
 These four changes went in together and were not measured separately.
 
+### Doubt no longer pulls the samples
+
+A late summary, a gap or a dead probe made a member ask for the whole batch, only to answer `unknown` for it. Members per survey that got it rose from 52 to 295 as the
+probes fell behind.
+
+| Option | Assessment |
+|---|---|
+| Ask the probe about the destination alone | That is the summary request, which is what was late. A second request would queue behind it |
+| A further verdict of the unsigned survey | Not built. P1 needs each gap's link, reason and interval, which a tag cannot carry |
+| **The signed survey returns the gaps, and the origin derives the unknown samples** | Chosen. It needs no new field: an origin of 3ceab89 sends the samples to any member whose answer has links |
+
+Such a member now costs two signatures and one sample, as it did beside the batch. The signed survey waits 2 s for a probe, which the survey and the lookup together did before.
+A round that was sent again to under 100 late members also skipped the survey, although most of them carry none of its packets. It is now surveyed from 16,384 samples in all.
+Unit tests show that neither sends the samples; the gain at 1,000 networks was not measured alone.
+
 ### Sending only the matching samples: not built
 
 Each sample needs only its own path, which would save about three quarters of the bytes. This is reasoned, not measured.

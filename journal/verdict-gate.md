@@ -44,6 +44,9 @@ from twice the peak.
 A plain rule helps only the clients of other links, so a rule on every link saves nothing that the overload would not. The price is that a flood on all
 links, under 8 times the peak, is only proposed unless a capacity is known. An ingress cannot see other links, so those groups left the order in a query.
 
+A tester (a model) found a rule within the budget after a member's managers had been down. The window then has both the boundary and the entry behind it, and
+their counts were added. Only the side that the latest round has now counts. A probe that loses a part of its packets can still give both in one round.
+
 That order also compared a round of 0.2 s with the budget, and one burst on a loaded host got a small flood limited. It now counts whole seconds.
 
 ## L2 (c) under the strict policy
@@ -105,4 +108,5 @@ same for `tolerated_pps` made the rates add up to 150% of the operator's figure,
 
 - Without a capacity or visible answers, a copying flood beside one with a signature is only proposed below 8 times the earlier peak (seeds 1137, 3257).
 - Without a capacity, a rule passes twice the peak. A victim that could serve more loses clients for nothing (seeds 3031, 3221, 3274).
+  Its outbound rate could show that it is not saturated, but a game server or a call sends at its own rate whatever it receives, so that was not built.
 - A new service that more than doubles its vector is limited, even with `capacity_bps`.

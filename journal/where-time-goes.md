@@ -102,13 +102,48 @@ frozen ceilings, in time linear in its watches. A link without a match or traffi
 In the burst, the two slowest incidents were those of the two largest hubs themselves, and most of the next eight ended with an entry at a hub. In the full scenario, the alerts of the first second
 had a median of under 0.7 s, and later ones queued behind them. The hubs' managers and probes then waited for a CPU about as long as they ran. The lab was late too: its packets took up to 25 s.
 
+## After the small first round (25798ec6)
+
+Question for many machines: do the [small first round](sequential-looks.md), the [admission queue](admission.md) and the shared retry budget let the full scenario finish, and is a
+transit link still limited? It does not finish, and no transit link was limited. The first run was far worse than the earlier one, so a second set of hosts played both commits.
+
+| Full scenario | Hosts | Last rule, p50 | Never limited; never named | Stolen CPU time | Slowest packet of the lab | Sent by managers |
+|---|---|---|---|---|---|---|
+| 25798ec6 | First set | 1.8 s | 377; 359 | 15% | 34 s | 36 GB |
+| 923a3717, before these changes | Second set | 2.2 s | 179; 165 | 11% | 1 s | 62 GB |
+| 25798ec6 | Second set | 1.5 s | 107; 101 | 13% | 6 s | 37 GB |
+
+The hosts matter more than the changes: the worst run lost 18 to 37% of the CPU time of the hosts with the largest hubs. The bytes fell by 40%, and the managers' CPU time by only 4%. On the second set, two and three
+rules preceded their alert by 10 ms, which is the error between the hosts' clocks.
+
+The tables show the burst's median run of three, and the full scenario on the second set.
+
+| Seconds from the alert | Burst: 50% | 90% | Last | Unfinished | Full: 50% | 90% | 99% | Last | Unfinished |
+|---|---|---|---|---|---|---|---|---|---|
+| Limit of the hardware, for the last rule | 0.10 | 0.10 | 0.10 | | 0.25 | 0.25 | 0.25 | 0.25 | |
+| Alert acknowledged | 0.04 | 0.10 | 0.16 | 0 | 0.03 | 0.16 | 2.0 | 2.6 | 0 |
+| First rule | 0.88 | 2.3 | 10 | 0 | 0.19 | 0.62 | 4.0 | 23 | 4 |
+| Last rule | 4.5 | 6.3 | 11 | 0 | 1.5 | 8.8 | 26 | 29 | **107** |
+| All entries named | 5.7 | 10 | 12 | 0 | 2.8 | 11 | 26 | 32 | **101** |
+
+| Seconds, summed over the processes | Burst, 6.7 s until 90%: computing | Sending | Disk | Waiting for a CPU | Full, all 37 s: computing | Sending | Disk | Waiting for a CPU |
+|---|---|---|---|---|---|---|---|---|
+| 2,000 managers | 79 | 11 | 0 | 1,857 | 2,969 | 238 | 357 | 10,108 |
+| About 1,050 probe processes | 65 | 1 | 0 | 1,267 | 2,260 | 24 | 403 | 4,425 |
+| 1,000 enforcers | 2 | 0 | 0 | 55 | 30 | 5 | 100 | 195 |
+| The lab's routers and clients | 34 | | | 385 | 1,042 | | | 2,238 |
+| CPUs busy; stolen | 91%; 1% | | | | 54%; 13% | | | |
+
+The burst's last rule took 6.7, 4.5 and 3.0 s at the median, against 5.7, 5.2 and 5.7 s for 923a3717 in alternating runs, and its bytes fell from 1.5 to 0.5–0.8 GB. That shows no gain in time.
+In the full scenario, the last incidents waited for hosts that lost up to 60% to steal time, and for the hubs, whose threads waited for a CPU about as long as they ran.
+
 ## What stands in the way
 
-The burst is 33 times its limit, and the full scenario does not finish.
+The burst is 30 to 67 times its limit, and the full scenario does not finish.
 
 | Obstacle | Measurement | Next step |
 |---|---|---|
-| An incident still costs too much | 0.5 s of managers' CPU above their idle load, 0.2 s of probes' and 12 MB, against the 0.16 s that would fit. The profile is flat: context switches, `epoll`, `malloc` and page faults lead it | A first look of 1,024 samples cut an incident's bytes from 18 to 6.5 MB at 40 networks. It needs a second look for entries under 3% |
-| Doubt pulls samples | A member whose summaries are late gets the whole batch. Members per survey that got it rose from 52 to 150 and 295 as the probes fell behind | Ask the probe about the destination alone |
-| Retries keep the overload alive | From second 20 to 28, with 10 new rounds a second, managers sent 28,000 delegations and 1 GB a second | A budget for retries that all incidents share |
+| An incident's cost is in its messages, not its bytes | A third of the bytes left the managers' CPU time unchanged, and an incident at 40 networks still needs 5,000 frames. The profile is flat: context switches, `epoll`, `malloc` and page faults lead it | Fewer rounds per incident, and summaries that probes push |
+| Retries keep the overload alive | From second 20 to 28 of the worst run, with 19 new rounds a second, managers sent 31,000 delegations and 0.8 GB a second. Each drives about one incident, so its retry budget does not bind | A budget that relays enforce for all requesters |
+| A stalled TCP connection is taken for loss | 11,900 to 13,900 times per run, managers repeated their messages in datagrams: 180 MB a second in that interval | Tell a peer's or tunnel's lack of CPU time from a flooded link |
 | The lab takes a third of the machine | 11 of 32 cores are busy before the first alert: probes 5.6, routers 3.2 and managers 2.1 | A link of 200 pps costs 1.7 µs a packet, most of it per-second bookkeeping |

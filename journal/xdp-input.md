@@ -27,8 +27,23 @@ The current figures are in [performance.md](../docs/performance.md#capture).
 
 Linux 6.1 rejected the first version, whose two bounds on the copy's length the compiler had merged into one comparison. Under QEMU it now loads the program with all settings; only a recent kernel has run it.
 
-Rings are per CPU, because a bond's ports share queue indexes and TUN has several writers per queue. That costs memory on a host with many CPUs and few queues.
-A pool of blocks would not, but an idle CPU would hold a half-filled block that the reader cannot free without an atomic operation per packet.
+Rings are per CPU, because a bond's ports share queue indexes and TUN has several writers per queue.
+
+### One pool of blocks
+
+Each CPU first had a fixed ring of up to 32 MiB. With 32 CPUs and four queues, 7/8 of the 1 GiB stayed unused, and the rest held 46 ms of 45 Mpps. I had rejected a pool because
+an idle CPU keeps its half-filled block, but that is 32 KiB. A ring is now a chain of blocks, and a CPU takes one from the pool with a compare-and-swap per 511 frames.
+
+| Variant | Runs of 6 s at 45 Mpps with a loss, on an idle Zen 3 | Sender's ns per frame at 20 Mpps, two runs on a shared Zen 5 |
+|---|---|---|
+| Fixed rings | 5 of 6, with a third of the answers `unknown` | 63 to 67 |
+| The pool as a stack | 0 of 6, but the senders reached only 38 to 42 Mpps | 77 to 78 |
+| **The pool as a queue** | See [performance.md](../docs/performance.md#capture) | 66 |
+
+I expected the stack to win, since it reuses 11 MB where the queue cycles through 1 GiB. But its lines are still in a reader's cache, and taking them from there costs more than a streamed miss.
+
+The same change made skipping wait for a backlog of 250 ms, and the two were not measured apart. Before, a reader that was never idle for 0.2 s skipped blocks even when it was 5 ms behind.
+Debian's 6.1 loads the program under QEMU.
 
 A ring is assigned to a reader at its first frame, since the numbers of the receiving CPUs follow no pattern.
 
@@ -39,6 +54,24 @@ A ring is assigned to a reader at its first frame, since the numbers of the rece
 either input, and its limiter drops the flood before they are built.
 
 A killed probe must not keep discarding, or an `af_packet` probe that replaces it would answer "not seen". The program therefore sits in an array that only the process holds.
+
+On veth, the control decides the ratio. That of `af_packet` has no receiver, so it already pays for the stack, while a control with `XDP_DROP` charges the stack to the `xdp` input.
+Above a bare `XDP_PASS`, the kernel's part was 43 to 78 ns instead of 480 to 510 (three runs on a shared host). The benchmark has both rows.
+
+### Frames that never reach the program
+
+Without `discard_frames`, the benchmark missed up to 1.2% of the frames. I suspected the rings or the count. The sender's `tx_dropped` accounted for every one: 2,400 and 2,979 in two
+of six runs. With an XDP program, a veth queues frames in a ring of 256, and the benchmark's sender ignored the `EBUSY` of a full one. The probe answered "not seen" for
+those frames, as it did for a NIC's missed ones, although the kernel counts both.
+
+| Source of the counters | Outcome |
+|---|---|
+| Netlink, in the capture thread | It takes the RTNL lock, which another interface's reset holds for seconds |
+| sysfs | It shows the namespace that mounted it, and no peer in another one |
+| `/proc/net/dev` | It adds `rx_dropped`, which counts frames that were captured |
+| **Netlink, on one further thread** | Chosen. An answer between a drop and the next reading is still "not seen"; a NIC's driver updates its counters up to 2 s late anyway |
+
+Only the veth counter has been tested.
 
 ## Sharing the hook
 

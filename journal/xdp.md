@@ -101,6 +101,9 @@ alone took 410 to 580 ns, which is over half of 3ceab89's 760 to 860. A profile 
 | Shrinking the table while the rate is low | Not built. It would meet the target at the benchmark's 0.15 Mpps and gain nothing at 45 |
 | Dropping first and looking up in batches | Not built. Each new client would need a second retransmission |
 
+A denser table cannot help. One second of 45 Mpps at 20 bits a SYN is 112 MB, which no cache holds. On an idle Zen 3, in three runs, classes cost 440 to 490 ns with 128 MiB, and 530 to 730 with 512 MiB, against 3ceab89's 610 to 710.
+Huge pages shorten the bare read from 280–390 to 170–230 ns, which would leave a ratio of about 0.6 to 0.8. On that machine a flood of 10,000 rules cost 1.2 to 1.9 times one rule back to back, and 3.3 to 6.6 times through veth.
+
 Debian's 6.1 verifies about 190,000 instructions for each program, of the million that it allows.
 
 ## State across restarts

@@ -7,7 +7,7 @@ install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME bifrost.co
 install(FILES systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME bifrost.conf)
 install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/bifrost USE_SOURCE_PERMISSIONS)
 install(DIRECTORY ../docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
-install(FILES ../README.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(FILES ../README.md ../CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES ../LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright)
 
 set(CPACK_GENERATOR DEB)

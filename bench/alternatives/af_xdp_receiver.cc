@@ -32,7 +32,9 @@ class AfXdpReceiver final : public CaptureReceiver {
   }
 
   Result<Duration> read_cpu_time() const override { return Duration(cpu_time_ns_); }
-  Result<std::optional<uint64_t>> read_frame_count() const override { return frame_count_.load(); }
+  Result<std::optional<FrameCounts>> read_frame_counts() const override {
+    return FrameCounts{frame_count_};
+  }
 
  private:
   std::atomic<int64_t> cpu_time_ns_ = 0;

@@ -38,7 +38,7 @@ class ClientChecker {
     const double to_s = std::min<double>(incident_.end_s, truth_.get_traffic().get_counted_end());
     // A rule with an operator's rate has no classes. The counts are of whole seconds.
     for (const auto& part : make_time_set(from_s, to_s) - find_classless_times()) {
-      check_interval(std::ceil(part.lower()), part.upper(), report);
+      check_interval(std::ceil(part.lower()), std::floor(part.upper()), report);
     }
   }
 
@@ -64,14 +64,8 @@ class ClientChecker {
       const char* part_layer = find_layer(part, from_s, to_s);
       if (part_layer == nullptr) continue;
       layer = part_layer;
-      const Stream& stream = *part.stream;
-      // A client that gets a retransmission through is not lost.
-      const double count = stream.scheduled.sum_counts(from_s, to_s);
-      const double dropped_count = stream.drops[part.side_index].sum_counts(from_s, to_s);
-      const double missing_count = count - stream.delivered.sum_counts(from_s, to_s) -
-                                   count_inseparable_drops(stream, from_s, to_s);
-      sent_count += count;
-      lost_count += std::clamp(missing_count, 0.0, dropped_count);
+      sent_count += part.stream->scheduled.sum_counts(from_s, to_s);
+      lost_count += count_lost_clients(part, from_s, to_s);
     }
     const double max_count = kMaxClientLoss * sent_count;
     if (lost_count <= max_count + compute_counting_error(max_count)) return;
@@ -81,20 +75,42 @@ class ClientChecker {
         incident_.alert.id, format_link_side(side_), 100 * lost_count / sent_count, from_s, layer);
   }
 
+  // A client that gets a retransmission through is not lost.
+  double count_lost_clients(const StreamPart& client, double from_s, double to_s) const {
+    const Stream& stream = *client.stream;
+    const double missing_count = stream.scheduled.sum_counts(from_s, to_s) -
+                                 stream.delivered.sum_counts(from_s, to_s) -
+                                 count_inseparable_drops(stream, from_s, to_s);
+    return std::clamp(missing_count, 0.0, stream.drops[client.side_index].sum_counts(from_s, to_s));
+  }
+
   double find_last_flood_start() const {
     double start_s = -kNever;
     for (const StreamPart& part : floods_) start_s = std::max(start_s, part.get_flow().start_s);
     return start_s;
   }
 
-  // Counts what other links dropped of `stream` where nothing tells it from their floods.
+  // Sums `drops` over the seconds of [from_s, to_s) that overlap find_classless_times().
+  double count_classless_drops(const CountSeries& drops, double from_s, double to_s) const {
+    TimeSet seconds;  // Two intervals may overlap the same second.
+    for (const auto& part : find_classless_times() & make_time_set(from_s, to_s))
+      seconds += make_time_set(std::floor(part.lower()), std::ceil(part.upper()));
+    double count = 0;
+    for (const auto& part : seconds) count += drops.sum_counts(part.lower(), part.upper());
+    return count;
+  }
+
+  // Counts what other links dropped of `stream` where nothing tells it from their floods, or while
+  // their rules had an operator's rate.
   double count_inseparable_drops(const Stream& stream, double from_s, double to_s) const {
     double count = 0;
     for (size_t index = 0; index < stream.sides.size(); ++index) {
       const double dropped_count = stream.drops[index].sum_counts(from_s, to_s);
       if (dropped_count == 0) continue;
       const ClientChecker checker(truth_, incident_, stream.sides[index]);
-      if (checker.find_layer({&stream, index}, from_s, to_s) == nullptr) count += dropped_count;
+      count += checker.find_layer({&stream, index}, from_s, to_s) == nullptr
+                   ? dropped_count
+                   : checker.count_classless_drops(stream.drops[index], from_s, to_s);
     }
     return count;
   }

@@ -115,10 +115,12 @@ class DueTimeFinder {
       if (is_rated) times.rated += interval;
       if (!is_labelled && !is_rated) continue;
       times.due += interval;
+      TimeSet retained(interval);
       if (evidence.sampled_count >= min_count && !has_few_packets_)
-        times.retained += retain_evidence(second);
+        retained += retain_evidence(second);
+      times.retained +=
+          evidence.uploaded_count > 0 ? retained : retained & find_sampler_uptime(second);
     }
-    times.retained += times.due;
     return times;
   }
 
@@ -289,6 +291,18 @@ class DueTimeFinder {
     if (!has_share(second - kEvidenceSeconds, second + kRetentionSeconds)) return {};
     return make_time_set(second,
                          std::min(second + kRetainedSeconds, lost_s - scenario_.name_deadline_s));
+  }
+
+  // Returns the times at which the victim can reach a probe that has recorded any of the flood in
+  // the evidence window that ends at `second`.
+  TimeSet find_sampler_uptime(int second) const {
+    TimeSet times;
+    for (const NodeId& probe : all_victim_probes_) {
+      const double from_s =
+          std::max<double>(second - kEvidenceSeconds, find_recording_start(probe, second));
+      if (counts_.sum_counts(from_s, second) > 0) times += faults_.get_uptime(probe);
+    }
+    return times;
   }
 
   double find_next_fault(const NodeId& probe, FaultEffect effect, double from_s) const {

@@ -23,6 +23,22 @@ std::map<std::string, EventList> index_events(const std::vector<Json>& events) {
   return index;
 }
 
+struct SlowNode {
+  // `fault` is a `slow` fault that lasts until `end_s`.
+  void add_fault(const FaultSpec& fault, double end_s) {
+    const double period_s = fault.period_ms / 1000;
+    period_sum_s += period_s;
+    for (int index = 0; fault.at_s + index * period_s < end_s; ++index) {
+      const double start_s = fault.at_s + index * period_s;
+      paused_times +=
+          make_time_set(start_s + fault.value_ms / 1000, std::min(end_s, start_s + period_s));
+    }
+  }
+
+  TimeSet paused_times;
+  double period_sum_s = 0;
+};
+
 }  // namespace
 
 GroundTruth::GroundTruth(const Scenario& scenario, const std::vector<Json>& events)
@@ -46,6 +62,7 @@ void GroundTruth::index_faults() {
     times -= make_time_set(
         std::max(event.at("completed_s").get<double>(), times.begin()->lower() + kMinFaultSeconds));
   }
+  std::map<NodeId, SlowNode> slow_nodes;
   for (const auto& [index, times] : fault_times) {
     const FaultSpec& fault = scenario_.faults.at(index);
     const FaultAction action =
@@ -54,6 +71,16 @@ void GroundTruth::index_faults() {
       faults_.add_fault(node, action, times);
       const bool keeps_working = action == FaultAction::kFullDisk || action == FaultAction::kSlow;
       if (!keeps_working) outages_.add_fault(node, action, times);
+      if (action == FaultAction::kSlow)
+        slow_nodes[node].add_fault(fault,
+                                   std::min(scenario_.duration_s, fault.until_s.value_or(kNever)));
+    }
+  }
+  // Two faults whose time slices are disjoint leave their node no time at all.
+  for (const auto& [node, slow_node] : slow_nodes) {
+    for (const auto& pause : slow_node.paused_times) {
+      if (boost::icl::length(pause) > slow_node.period_sum_s)
+        outages_.add_fault(node, FaultAction::kPause, TimeSet(pause));
     }
   }
   for (FaultTimeline* timeline : {&faults_, &outages_}) {

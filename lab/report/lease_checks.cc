@@ -21,7 +21,7 @@ class RuleChecker {
   RuleChecker(const GroundTruth& truth, const RuleInterval& rule, Report& report)
       : truth_(truth), rule_(rule), report_(report) {
     for (const AlertSpec& alert : scenario_.alerts) {
-      if (!alert.destination.overlaps(rule.filter.destination)) continue;
+      if (!alert.destination.overlaps(get_owned_prefix(rule.filter))) continue;
       alerts_.push_back(&alert);
       requesters_.insert(alert.asn);
     }
@@ -120,6 +120,7 @@ class RuleChecker {
   TimeSet find_needed_times() const {
     const Selection parts = truth_.get_traffic().select_packets(rule_.filter, rule_.side);
     TimeSet times = merge_active_times(select_floods(parts));
+    if (is_source_keyed(rule_.filter)) return times;
     for (const auto& part : (find_suspect_times(parts) & times_) - times) {
       for (int second = std::floor(part.lower()); second < part.upper(); ++second) {
         const double to_s = std::min<double>(second + 1, part.upper());
@@ -196,9 +197,10 @@ class RuleChecker {
   // A rule that replaces another one is installed before or together with that one's removal.
   void check_revival(const Json& close) const {
     constexpr double kReplacementSeconds = 0.1;
-    for (const RuleInterval& earlier : truth_.get_rules()) {
+    for (const RuleInterval& earlier :
+         is_source_keyed(rule_.filter) ? truth_.get_source_rules() : truth_.get_rules()) {
       if (earlier.is_removed && earlier.side == rule_.side &&
-          earlier.filter.destination == rule_.filter.destination &&
+          get_owned_prefix(earlier.filter) == get_owned_prefix(rule_.filter) &&
           earlier.end_s >= close.at("request_s") &&
           earlier.end_s + kReplacementSeconds < rule_.begin_s &&
           !is_close_lost(close, earlier.end_s)) {
@@ -291,6 +293,10 @@ void check_active_limits(const GroundTruth& truth, Report& report) {
 
 void check_leases(const GroundTruth& truth, Report& report) {
   for (const RuleInterval& rule : truth.get_rules()) RuleChecker(truth, rule, report).check_rule();
+  for (const RuleInterval& rule : truth.get_source_rules()) {
+    // check_reflections() reports the others.
+    if (is_source_keyed(rule.filter)) RuleChecker(truth, rule, report).check_rule();
+  }
   check_revocations(truth, report);
   check_active_limits(truth, report);
 }

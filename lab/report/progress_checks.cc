@@ -143,6 +143,35 @@ class ProgressChecker {
     return times;
   }
 
+  // False if the `approval` event installed a rule that matches only another flood on the link.
+  // This entry's deadline then runs only until a further lease awaits approval.
+  bool approves_flood(const Json& approval) const {
+    const auto is_approved = [&](const RuleInterval* rule) {
+      return approval.at("request_s") <= rule->begin_s &&
+             rule->begin_s <= approval.at("response_s");
+    };
+    const Selection floods =
+        select_floods(truth_.get_traffic().select_packets(entry_.filter, side_));
+    return std::ranges::any_of(truth_.list_rules(entry_.floods, alert_.destination), is_approved) ||
+           std::ranges::none_of(truth_.list_rules(floods, alert_.destination), is_approved);
+  }
+
+  // Returns the first time from `approval` on at which the incident lists another lease for that
+  // link and vector as `awaiting_approval`, or kNever.
+  double find_further_request_time(const Json& approval) const {
+    const auto is_further_request = [&](const Json& limit) {
+      return limit.at("state") == "awaiting_approval" && get_link_side(limit) == side_ &&
+             limit.at("vector") == approval.at("vector") && limit.at("id") != approval.at("lease");
+    };
+    for (const Json& event : truth_.list_events("incident", alert_)) {
+      if (event.at("t_s") >= approval.at("request_s") &&
+          std::ranges::any_of(event.at("body").at("limits"), is_further_request)) {
+        return event.at("t_s");
+      }
+    }
+    return kNever;
+  }
+
   // Returns the times at which the member's policy may refuse the limit, or await its approval.
   TimeSet find_refused_times() const {
     const NetworkSpec& network = scenario_.get_network(entry_.asn);
@@ -154,8 +183,9 @@ class ProgressChecker {
           event.at("request_s") >= incident_.sent_s && get_asn(event) == entry_.asn &&
           event.at("link") == side_.link && event.at("vector") == to_string(entry_.filter.vector) &&
           get_destination(event).contains(alert_.destination)) {
-        times -= make_time_set(event.at("response_s"),
-                               find_next_start(find_disk_losses(), event.at("request_s")));
+        double end_s = find_next_start(find_disk_losses(), event.at("request_s"));
+        if (!approves_flood(event)) end_s = std::min(end_s, find_further_request_time(event));
+        times -= make_time_set(event.at("response_s"), end_s);
       }
     }
     return times;
@@ -293,14 +323,27 @@ class ProgressChecker {
     return boost::icl::intersects(active_times_, make_time_set(end_s, until_s));
   }
 
-  // A rule on the requests reduces such a flood to a trickle, which needs no rule of its own.
-  bool has_only_reflected_floods() const {
+  // A rule on the requests leaves so few replies that they need no rule of their own. The seconds
+  // that no router has counted have the rate without that rule.
+  bool has_only_few_replies(double from_s, double to_s) const {
+    to_s = std::min<double>(to_s, truth_.get_traffic().get_counted_end());
+    if (offered_counts_.sum_counts(from_s, to_s) >= kMinEntryPacketCount) return false;
     return std::ranges::all_of(entry_.floods, [&](const StreamPart& part) {
-      return std::ranges::any_of(scenario_.flows, [&](const FlowSpec& flow) {
-        return flow.reflection &&
-               &scenario_.flows[flow.reflection->reply_flow_index] == part.stream->flow;
-      });
+      return covers_interval(find_request_rule_times(part.get_flow()), from_s, to_s);
     });
+  }
+
+  // Returns the times at which a rule limited the requests that cause `replies`, if any do.
+  TimeSet find_request_rule_times(const FlowSpec& replies) const {
+    TimeSet times;
+    for (const RuleInterval& rule : truth_.get_source_rules()) {
+      for (const StreamPart& part : truth_.get_traffic().select_packets(rule.filter, rule.side)) {
+        const auto& reflection = part.get_flow().reflection;
+        if (reflection && &scenario_.flows[reflection->reply_flow_index] == &replies)
+          times += rule.get_times();
+      }
+    }
+    return times;
   }
 
   bool may_end(const RuleInterval& rule) const {
@@ -312,7 +355,7 @@ class ProgressChecker {
     if (!overlaps_interval(due_times_.due, -kNever, end_s) ||
         flood_count < kMinEntryShare * incident_.flood_counts.sum_counts(held_s, end_s) ||
         offered_counts_.find_peak(held_s, end_s) <= rule.updates.back().rate_pps ||
-        (flood_count < kMinEntryPacketCount && has_only_reflected_floods()) ||
+        has_only_few_replies(held_s, end_s) ||
         overlaps_interval(revoked_times_, rule.begin_s, end_s) ||
         allowance_.is_tolerated(held_s, end_s)) {
       return true;

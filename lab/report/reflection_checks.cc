@@ -40,16 +40,9 @@ void check_source_rule(const GroundTruth& truth, const RuleInterval& rule, Repor
   if (!overlaps_interval(request_times, rule.begin_s - kRetentionSeconds - kEvidenceSeconds,
                          rule.begin_s))
     return add_violation(report, "P2", "{} matches no forged request there", name);
-  const double end_s = std::min(rule.end_s, scenario.duration_s);
-  const auto is_too_long = [](const RuleUpdate& update) {
-    return update.expiry_s > update.time_s + kMaxRuleSeconds;
-  };
-  if (std::ranges::any_of(rule.updates, is_too_long) ||
-      end_s > rule.updates.back().time_s + kMaxRuleSeconds) {
-    add_violation(report, "P3", "{} outlives a renewal by over {} s", name, kMaxRuleSeconds);
-  }
-  // A node that is down cannot count the requests or withdraw the rule.
+  // check_leases() has the checks that allow for faults. Without any, no condition excuses these.
   if (!scenario.faults.empty()) return;
+  const double end_s = std::min(rule.end_s, scenario.duration_s);
   if (!overlaps_interval(request_times, end_s - kRequestRuleReleaseSeconds, end_s))
     add_violation(report, "release", "{} outlives its requests", name);
   const AlertSpec* last_alert = nullptr;

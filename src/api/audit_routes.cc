@@ -74,6 +74,8 @@ class AuditFilter {
     incident_ids_.insert(ids.begin(), ids.end());
   }
 
+  WallTime get_end_time() const { return list_filter_.end_time; }
+
   // True if collect_incident_ids() must see every event first.
   bool needs_incident_ids() const { return list_filter_.destination.has_value(); }
 
@@ -106,8 +108,29 @@ class AuditFilter {
     return filter && list_filter_.selects_destination(get_owned_prefix(*filter));
   }
 
+  // A prefix is a whole value, an element of a list, or the key in a name such as "prefixes[KEY]".
+  bool names_destination(std::string_view text) const {
+    while (!text.empty()) {
+      const std::string_view word = text.substr(0, text.find_first_of("[]\"', "));
+      text.remove_prefix(std::min(word.size() + 1, text.size()));
+      const Result<Prefix> prefix = parse_prefix(word);
+      if (prefix && list_filter_.selects_destination(*prefix)) return true;
+    }
+    return false;
+  }
+
+  bool changes_destination(const wire::ConfigurationEvent& record) const {
+    return std::ranges::any_of(record.changes(), [&](const auto& change) {
+      // A large change has a count in place of prefixes, which may include the destination.
+      return (record.action() == "prefixes_changed" && change.name().ends_with("_count")) ||
+             names_destination(change.name()) || names_destination(change.old_value()) ||
+             names_destination(change.new_value());
+    });
+  }
+
   bool concerns_destination(const wire::Event& event) const {
     return destination_incident_ids_.contains(event.incident().incident_id()) ||
+           changes_destination(event.configuration()) ||
            event.lease().action() == wire::LEASE_ACTION_REVOKED_ALL ||
            std::ranges::any_of(event.lease().leases(), [&](const wire::LeaseStatus& lease) {
              return overlaps_destination(lease.limit().filter());
@@ -141,15 +164,22 @@ void send_audit_page(Manager& manager, const AuditFilter& is_selected, EventOrde
   const auto fills_page = [filter](const wire::Event& event) {
     return filter->precedes_start(event) || (*filter)(event);
   };
-  if (!filter->needs_incident_ids())
-    return log.read_backward(end, page_size, fills_page, send_page);
+  const auto read_page = [=, &log] {
+    const WallTime end_time = filter->get_end_time();
+    if (end_time == WallTime::max())
+      return log.read_backward(end, page_size, fills_page, send_page);
+    log.find_search_end(to_unix_ms(end_time), [=, &log](const Result<EventOrder>& search_end) {
+      if (!search_end) return send_page(tl::unexpected(search_end.error()));
+      log.read_backward(std::min(end, *search_end), page_size, fills_page, send_page);
+    });
+  };
+  if (!filter->needs_incident_ids()) return read_page();
   const auto collect_ids = [filter](const wire::Event& event) {
     filter->collect_incident_ids(event);
     return false;
   };
-  log.read_backward(end, 1, collect_ids, [=, &log](Result<std::vector<wire::Event>> result) {
-    if (!result) return send_page(std::move(result));
-    log.read_backward(end, page_size, fills_page, send_page);
+  log.read_backward(end, 1, collect_ids, [=](Result<std::vector<wire::Event>> result) {
+    result ? read_page() : send_page(std::move(result));
   });
 }
 

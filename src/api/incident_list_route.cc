@@ -94,7 +94,9 @@ Result<> list_incidents(Manager& manager, const ApiCall& call) {
   const IncidentSelector selector(catalog, call.token.scope.get(), filter);
   IncidentReader reader(manager, call.token, false);
   std::vector<std::shared_ptr<IncidentSummary>> summaries;
+  bool awaits_findings = false;
   const auto add_summary = [&](const IncidentRecord* root) {
+    awaits_findings |= manager.get_incidents().awaits_findings(*root);
     auto summary =
         call.state->summaries.get_summary(catalog, *root, call.token.scope != nullptr, reader);
     if (state != (summary->is_open() ? "closed" : "open")) summaries.push_back(std::move(summary));
@@ -117,7 +119,7 @@ Result<> list_incidents(Manager& manager, const ApiCall& call) {
     std::ranges::for_each(roots | std::views::values, add_summary);
   }
   call.reply.send([summaries = std::move(summaries), next,
-                   history = manager.get_log().get_state()] {
+                   history = get_shown_history(manager.get_log().get_state(), awaits_findings)] {
     const auto texts = summaries | std::views::transform(&IncidentSummary::get_json_text);
     return HttpResponse{200, fmt::format(R"({{"history":"{}","incidents":[{}],"next":{}}})"
                                          "\n",

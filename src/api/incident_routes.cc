@@ -116,7 +116,7 @@ Result<> set_tolerated_rate(Manager& manager, const ApiCall& call) {
 
 // P2: an operator may limit only a link that the trace has confirmed as an entry.
 Result<> check_override_target(const IncidentView& incident, const LinkOverride& choice,
-                               HistoryState history) {
+                               Asn local_asn, HistoryState history) {
   if (choice.mode() == LinkOverride::MODE_AUTOMATIC) return {};
   if (choice.mode() != LinkOverride::MODE_LIFTED &&
       incident.findings.requester_mode() == wire::REQUESTER_MODE_OBSERVE) {
@@ -146,6 +146,10 @@ Result<> check_override_target(const IncidentView& incident, const LinkOverride&
   for (const wire::IncidentFindings::Proposal& proposal : findings.proposals()) {
     if (is_target(proposal.asn(), proposal.limit())) return {};
   }
+  if (choice.asn() == local_asn.value && incident.scrubber_link == LinkId{choice.link()} &&
+      choice.direction() == wire::DIRECTION_OUT) {
+    return {};
+  }
   const wire::IncidentFindings::Lease& redirect = findings.redirect().lease();
   if (is_target(redirect.asn(), redirect.status().limit())) return {};
   if (std::ranges::any_of(incident.link_overrides, is_target_entry)) return {};
@@ -161,7 +165,9 @@ Result<> set_link_override(Manager& manager, const ApiCall& call) {
   BIFROST_ASSIGN(const IncidentView incident, manager.get_incidents().get_incident(call.id));
   BIFROST_ASSIGN(const LinkOverride choice, parse_override_request(call.body));
   BIFROST_ASSIGN(const auto version, read_version(manager, call));
-  BIFROST_TRY(check_override_target(incident, choice, manager.get_log().get_state()));
+  BIFROST_TRY(check_override_target(
+      incident, choice, manager.get_transport().get_local_node().asn,
+      get_shown_history(manager.get_log().get_state(), incident.awaits_findings)));
   manager.get_incidents().set_link_override(call.id, choice, call.token.name,
                                             make_change_callback(manager, call, "the override"),
                                             version);

@@ -7,6 +7,7 @@
 #include "common/metrics.h"
 #include "common/recent_warnings.h"
 #include "manager/manager.h"
+#include "publication/publication_service.h"
 
 namespace bifrost {
 namespace {
@@ -157,6 +158,23 @@ std::vector<std::string> list_errors(Manager& manager) {
   return errors;
 }
 
+// A member without an RPKI cache refuses limits that the other members accept.
+std::vector<std::string> list_status_warnings(Manager& manager) {
+  std::vector<std::string> warnings = list_recent_warnings();
+  const auto service = manager.get_publications();
+  if (!service || (*service)->get_rpki_status() != nullptr) return warnings;
+  const auto& members = manager.get_roster()->get_members();
+  const auto publisher = std::ranges::find_if(members, [](const Member& member) {
+    return member.published && member.published->has_invalid_prefixes;
+  });
+  if (publisher == members.end()) return warnings;
+  warnings.push_back(fmt::format(
+      "no [rpki] cache is configured, so this member refuses traces and limits for published "
+      "prefixes that need a ROA; see `bifrost prefix list --state invalid --asn {}`",
+      publisher->asn));
+  return warnings;
+}
+
 // GET /v1/prefixes has the remaining published ones.
 std::vector<Prefix> list_first_prefixes(const Member& member) {
   constexpr size_t kMaxPublishedCount = 16;
@@ -183,7 +201,7 @@ Result<> get_status(Manager& manager, const ApiCall& call) {
       {"has_quorum", manager.get_registers().has_quorum()},
       {"token", {{"name", call.token.name}, {"role", to_string(call.token.role)}}},
       {"errors", list_errors(manager)},
-      {"warnings", list_recent_warnings()},
+      {"warnings", list_status_warnings(manager)},
       {"prefixes", Json::array()},
       {"prefix_settings",
        convert_all(manager.get_incidents().get_prefix_settings(), convert_prefix_settings)},

@@ -83,8 +83,8 @@ std::pair<std::string, std::string> describe_limit_state(const TimelineTransitio
   }
 }
 
-Json convert_transition(const Prefix& destination, const TimelineTransition& transition) {
-  const WallTime time = from_unix_ms(transition.unix_ms());
+Json convert_transition(const Prefix& destination, const TimelineTransition& transition,
+                        WallTime time) {
   const Json rule = convert_rule(transition.limit());
   const std::string link =
       fmt::format("link {} of AS{}", bifrost::describe_link(rule), transition.asn());
@@ -166,10 +166,16 @@ Json convert_timeline(const IncidentHistory& history) {
   bool is_truncated = history.is_truncated;
   for (const auto& [destination, timeline] : view.timelines) {
     is_truncated |= timeline.is_truncated();
+    WallTime detection_time = WallTime::min();
     for (const TimelineTransition& transition : timeline.transitions()) {
+      WallTime time = from_unix_ms(transition.unix_ms());
       // A replica that lacked the close has continued its timeline.
-      if (!view.closed_at || from_unix_ms(transition.unix_ms()) < *view.closed_at + kMaxClockSkew)
-        events.push_back(convert_transition(destination, transition));
+      if (view.closed_at && time >= *view.closed_at + kMaxClockSkew) continue;
+      if (transition.state() == TimelineTransition::STATE_FLOOD_DETECTED) detection_time = time;
+      // The stored time is when the flood had shown no sign for kEvidenceWindow.
+      if (transition.state() == TimelineTransition::STATE_FLOOD_ENDED)
+        time = std::max<WallTime>(time - kEvidenceWindow, detection_time);
+      events.push_back(convert_transition(destination, transition, time));
     }
   }
   if (view.closed_at) {

@@ -173,7 +173,7 @@ Json IncidentConverter::convert(const VisibleIncident& incident) const {
   const IncidentView& view = incident.view;
   Json json = convert_incident(view, *roster_, local_asn_);
   add_visibility_fields(incident, json);
-  json["history"] = to_string(history_);
+  json["history"] = to_string(get_shown_history(history_, view.awaits_findings));
   json["tolerated_automatic"] = view.is_rate_automatic;
   json["volumes"] = convert_volumes(view);
   if (view.silenced_until) json["silenced_until_unix_s"] = to_unix_seconds(*view.silenced_until);

@@ -46,6 +46,12 @@ class IncidentReader {
 Result<const IncidentRecord*> find_visible_root(Manager& manager, const Principal& token,
                                                 const std::string& id);
 
+// A current log does not make an incident current, because most findings are not stored.
+inline HistoryState get_shown_history(HistoryState log_state, bool awaits_findings) {
+  return log_state == HistoryState::kCurrent && awaits_findings ? HistoryState::kPossiblyStale
+                                                                : log_state;
+}
+
 // An element of the list of incidents.
 Json convert_visible_summary(const VisibleIncident& incident);
 

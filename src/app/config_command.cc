@@ -1,5 +1,7 @@
 #include "app/config_command.h"
 
+#include <sys/stat.h>
+
 #include <set>
 
 #include "app/enforcer_config.h"
@@ -19,17 +21,29 @@ struct CheckOptions {
   bool is_syntax_only = false;
 };
 
-void warn_if_world_readable(const path& file) {
-  using std::filesystem::perms;
-  std::error_code error;
-  if ((std::filesystem::status(file, error).permissions() & perms::others_read) != perms::none) {
+// This command usually runs as root. A daemon instead reads root's files through the group of its
+// role's set-group-ID directory.
+Result<> check_secret_permissions(const path& file) {
+  struct stat status = {};
+  struct stat directory = {};
+  if (stat(file.c_str(), &status) != 0) return {};
+  if ((status.st_mode & S_IROTH) != 0) {
     fmt::print("warning: {} is a secret, but its mode lets every user read it\n", file.native());
+    return {};
   }
+  const bool is_in_role_directory = stat(file.parent_path().c_str(), &directory) == 0 &&
+                                    (directory.st_mode & S_ISGID) != 0 && directory.st_gid != 0;
+  const bool is_group_readable =
+      status.st_gid == directory.st_gid && (status.st_mode & S_IRGRP) != 0;
+  if (!is_in_role_directory || status.st_uid != 0 || is_group_readable) return {};
+  return make_input_error(
+      "the daemon's user cannot read {0}; run: chgrp --reference={1} {0} && chmod 640 {0}",
+      file.native(), file.parent_path().native());
 }
 
 Result<TlsCredentials> check_credentials(const NodeConfig& config) {
   BIFROST_ASSIGN(TlsCredentials credentials, load_credentials(config));
-  warn_if_world_readable(config.tls.key_file);
+  BIFROST_TRY(check_secret_permissions(config.tls.key_file));
   BIFROST_ASSIGN(const WallTime expiry_time, get_expiry_time(credentials.node.certificate));
   const Duration remaining_time = expiry_time - SystemClock().wall_now();
   if (remaining_time < kExpiryWarningPeriod) {
@@ -62,17 +76,23 @@ Result<> check_roster_entry(const ManagerConfig& config, const Roster& roster,
 Result<> check_manager_files(const ManagerConfig& config) {
   BIFROST_ASSIGN(const TlsCredentials credentials, check_credentials(config.node));
   BIFROST_TRY(TokenSet::load(config.api.tokens));
-  for (const TokenConfig& token : config.api.tokens) warn_if_world_readable(token.file);
+  for (const TokenConfig& token : config.api.tokens)
+    BIFROST_TRY(check_secret_permissions(token.file));
   if (const std::optional<OidcConfig>& oidc = config.api.oidc) {
     BIFROST_TRY(OidcProvider::create(oidc->provider));
-    if (const path& file = oidc->provider.client_secret_file; !file.empty())
-      warn_if_world_readable(file);
+    BIFROST_TRY(check_secret_permissions(oidc->provider.client_secret_file));
   }
-  if (config.webhook) BIFROST_TRY(WebhookSender::create(*config.webhook));
-  if (config.api.tls) BIFROST_TRY(check_tls_files(*config.api.tls));
+  if (config.webhook) {
+    BIFROST_TRY(WebhookSender::create(*config.webhook));
+    BIFROST_TRY(check_secret_permissions(config.webhook->token_file));
+  }
+  if (config.api.tls) {
+    BIFROST_TRY(check_tls_files(*config.api.tls));
+    BIFROST_TRY(check_secret_permissions(config.api.tls->key_file));
+  }
   BIFROST_ASSIGN(const Membership membership,
                  read_membership(config.roster, config.node.id.asn, config.node.data_directory));
-  warn_if_world_readable(config.roster.signing_key_file);
+  BIFROST_TRY(check_secret_permissions(config.roster.signing_key_file));
   BIFROST_TRY(
       check_accepted_version(*membership.roster, config.roster.file, config.node.data_directory));
   BIFROST_TRY(check_received_roster(membership, config.roster.file, config.node.data_directory));

@@ -22,10 +22,14 @@ constexpr size_t kMinQueueThreadCount = 4;
 constexpr size_t kMaxThreadCount = 64;
 constexpr PacketRate kAfPacketThreadRate{5e6};
 constexpr PacketRate kXdpThreadRate{15e6};
-// A CPU's default XDP ring holds the whole link's short frames for this long, within the bounds.
-constexpr Duration kXdpRingDuration = 60ms;
-constexpr double kMinXdpRingBytes = 1 << 20;
-constexpr double kMaxXdpRingBytes = 32 << 20;
+// By default, the XDP rings hold the link's short frames for this long, within the bounds.
+constexpr Duration kXdpRingDuration = 400ms;
+constexpr double kMinXdpRingBytes = 16 << 20;
+constexpr double kMaxRingBytes = 1 << 30;
+// The same for a pcap stream of 60-byte frames. The kernel's buffers suffice for a slower link.
+constexpr Duration kStreamRingDuration = 250ms;
+constexpr double kStreamRecordBytes = 76;
+constexpr PacketRate kMaxUnbufferedStreamRate{4e6};
 
 Result<uint16_t> parse_vlan_id(std::string_view text) {
   const std::optional<uint64_t> id = parse_unsigned(text, 4094);
@@ -186,12 +190,18 @@ void read_input_sizing(const TomlTable& table, const ProbeLinkConfig* link, Pack
       is_fast ? choose_thread_count(queue_count, rate,
                                     xdp != nullptr ? kXdpThreadRate : kAfPacketThreadRate)
               : min_count);
+  if (auto* const stream = std::get_if<PcapStreamConfig>(&input.source)) {
+    const double bytes =
+        std::min(rate.pps * to_seconds(kStreamRingDuration) * kStreamRecordBytes, kMaxRingBytes);
+    stream->ring_bytes = table.get_integer("ring_bytes", 0, 1 << 30,
+                                           rate > kMaxUnbufferedStreamRate ? size_t(bytes) : 0);
+  }
   if (live == nullptr) return;
   live->queue_count = queue_count;
   if (xdp != nullptr) {
     live->ring_bytes =
         std::bit_ceil(size_t(std::clamp(rate.pps * to_seconds(kXdpRingDuration) * int{kXdpLineSize},
-                                        kMinXdpRingBytes, kMaxXdpRingBytes)));
+                                        kMinXdpRingBytes, kMaxRingBytes)));
   } else if (has_own_rate && !is_fast) {
     live->ring_bytes = kSlowLinkRingBytes;
   }

@@ -7,8 +7,14 @@
 
 #include "app/capture_threads.h"
 #include "common/recent_warnings.h"
+#include "digest/degraded_mode.h"
 
 namespace bifrost {
+namespace {
+
+constexpr Duration kSnapshotSyncInterval = 5s;
+
+}  // namespace
 
 ProbeProcess::ProbeProcess(AsioLoop& loop, Transport& transport, const ProbeConfig& config)
     : loop_(loop),
@@ -83,6 +89,7 @@ Result<std::shared_ptr<FileSystem>> ProbeProcess::open_rate_file_system(const Li
   if (link.value == node_.id.name) return open_file_system(node_.data_directory / "rates");
   if (!snapshots_) {
     BIFROST_ASSIGN(snapshots_, SnapshotDatabase::open(node_.data_directory / "rates.sqlite"));
+    sync_snapshots();
   }
   return snapshots_->open_file_system(link);
 }
@@ -185,6 +192,16 @@ void ProbeProcess::update_coverage_gauge() {
   const TimePoint now = loop_.now();
   gauge_timer_ = loop_.schedule(get_next_multiple(now, 1s, *service_options_.rotation_phase) - now,
                                 [this] { update_coverage_gauge(); });
+}
+
+void ProbeProcess::sync_snapshots() {
+  const auto result = std::make_shared<Result<>>();
+  loop_.run_blocking([snapshots = snapshots_, result] { *result = snapshots->sync_commits(); },
+                     [result] {
+                       if (!*result)
+                         report_degraded_mode("rate_write_failed", result->error().message);
+                     });
+  snapshot_sync_timer_ = loop_.schedule(kSnapshotSyncInterval, [this] { sync_snapshots(); });
 }
 
 }  // namespace bifrost

@@ -48,6 +48,7 @@ class ProbeProcess {
   void start_threads();
   void stop_threads();
   void update_coverage_gauge();
+  void sync_snapshots();
 
   AsioLoop& loop_;
   const NodeConfig node_;
@@ -60,6 +61,7 @@ class ProbeProcess {
   std::vector<std::unique_ptr<ProbeInput>> inputs_;
   std::vector<std::jthread> threads_;
   Timer gauge_timer_;
+  Timer snapshot_sync_timer_;
 };
 
 }  // namespace bifrost

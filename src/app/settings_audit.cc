@@ -82,7 +82,7 @@ AuditedSettings select_audited_settings(const std::map<std::string, std::string>
 
 SettingsAuditor::SettingsAuditor(const NodeConfig& config, EventLog& log)
     : log_(log),
-      actor_("manager:" + config.id.name),
+      actor_(to_string(config.id)),
       file_(config.data_directory / "audited_settings.json"),
       start_settings_(config.settings) {
   AuditedSettings settings = select_audited_settings(config.settings);

@@ -131,4 +131,9 @@ std::shared_ptr<FileSystem> SnapshotDatabase::open_file_system(const LinkId& lin
   return std::make_shared<LinkFileSystem>(shared_from_this(), link);
 }
 
+Result<> SnapshotDatabase::sync_commits() {
+  const std::lock_guard lock(mutex_);
+  return database_.execute("PRAGMA wal_checkpoint");
+}
+
 }  // namespace bifrost

@@ -1,6 +1,6 @@
 // Holds the snapshot files of many links in one SQLite database. With real files, each link would
 // need syncs of its own. A commit here needs none: it survives a crash of the process, and a power
-// loss returns to an earlier consistent state, which is enough for what a probe can learn again.
+// loss returns to a consistent state that includes the commits before the last sync_commits().
 #pragma once
 
 #include <filesystem>
@@ -21,6 +21,9 @@ class SnapshotDatabase : public std::enable_shared_from_this<SnapshotDatabase> {
   // Its files can be written once. The results for different links may be used on different
   // threads.
   std::shared_ptr<FileSystem> open_file_system(const LinkId& link);
+  // Makes all links' commits durable with a constant number of syncs, or none if there is no new
+  // commit. Blocks.
+  Result<> sync_commits();
 
  private:
   class LinkFileSystem;

@@ -23,6 +23,7 @@ Result<std::vector<std::unique_ptr<CaptureInput>>> create_af_packet_inputs(
       BIFROST_ASSIGN(auto interface,
                      CaptureInterface::open(options.interface_name,
                                             options.frames.direction_rule != DirectionRule::kHost));
+      if (index == 0) BIFROST_TRY(interface->monitor_drops());
       BIFROST_TRY(group->open_rings(index, *interface, poll_set));
       return interface;
     };

@@ -57,6 +57,11 @@ bool CaptureInterface::strips_vlan_tags() const {
          (flags.data & ETH_FLAG_RXVLAN) != 0;
 }
 
+Result<> CaptureInterface::monitor_drops() {
+  BIFROST_ASSIGN(drop_monitor_, InterfaceDropMonitor::open(index_));
+  return {};
+}
+
 std::vector<FrameRing*> CaptureInterface::list_rings() {
   std::vector<FrameRing*> rings;
   rings.reserve(rings_.size());

@@ -26,7 +26,13 @@ class CaptureInterface final : public RingSource {
   // Adds a condition to check_interface().
   void set_check(std::function<Result<>()> check) { check_ = std::move(check); }
 
+  // Enables take_interface_drops(). Call it for one of an input's threads.
+  Result<> monitor_drops();
+
   std::vector<FrameRing*> list_rings() override;
+  InterfaceDrops take_interface_drops() override {
+    return drop_monitor_ ? drop_monitor_->take_drops() : InterfaceDrops();
+  }
   bool take_carrier_loss() override { return monitor_->take_carrier_loss(); }
   // Fails if the interface has no carrier, or was down or removed at any time since open().
   Result<> check_interface() override;
@@ -39,6 +45,7 @@ class CaptureInterface final : public RingSource {
   int hardware_type_ = 0;
   FileDescriptor socket_;  // Holds the promiscuous mode, and gets an error if the interface stops.
   std::optional<CarrierMonitor> monitor_;
+  std::shared_ptr<InterfaceDropMonitor> drop_monitor_;
   std::function<Result<>()> check_;
   std::vector<std::unique_ptr<FrameRing>> rings_;
 };

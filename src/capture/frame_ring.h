@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "capture/frame_dispatcher.h"
+#include "capture/interface_drop_monitor.h"
 
 namespace bifrost {
 
@@ -40,6 +41,8 @@ class RingSource {
   virtual std::vector<FrameRing*> list_rings() = 0;
   // Returns true if a loss of the carrier was announced since the last call.
   virtual bool take_carrier_loss() = 0;
+  // Returns the frames that are newly known to have been dropped before the rings.
+  virtual InterfaceDrops take_interface_drops() { return {}; }
   // Fails if the rings may have missed frames since the last call, other than by their drops.
   virtual Result<> check_interface() = 0;
 };

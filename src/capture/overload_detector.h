@@ -25,9 +25,9 @@ class OverloadDetector {
 
   // Returns the probability with which to read the first of `block_count` waiting blocks. A random
   // choice loses a client's ACK independently of its SYN, and the backlog settles at a few blocks
-  // for each multiple of the reader's capacity.
-  double get_read_probability(size_t block_count, TimePoint now) {
-    if (!is_overloaded_ && is_check_due(now)) check_backlog(block_count, now);
+  // for each multiple of the reader's capacity. `lag` is the age of the backlog.
+  double get_read_probability(size_t block_count, Duration lag, TimePoint now) {
+    if (!is_overloaded_ && is_check_due(now)) check_backlog(block_count, lag, now);
     if (!is_overloaded_) return 1;
     overload_time_ = now;
     return std::min(1.0, kUnskippedBlockCount / double(block_count));
@@ -35,6 +35,8 @@ class OverloadDetector {
 
  private:
   static constexpr Duration kCheckInterval = 100ms;
+  // Lookups wait this long for a reader, and rates count it as current.
+  static constexpr Duration kMaxHarmlessLag = 250ms;
   static constexpr Duration kOverloadMemory = 2s;
   static constexpr double kUnskippedBlockCount = 3;
 
@@ -47,12 +49,14 @@ class OverloadDetector {
     return !checkpoint_ || now - checkpoint_->time >= kCheckInterval;
   }
 
-  void check_backlog(size_t block_count, TimePoint now) {
+  void check_backlog(size_t block_count, Duration lag, TimePoint now) {
     const bool has_failed = checkpoint_ && block_count > checkpoint_->block_count / 4 * 3;
     failed_check_count_ = has_failed ? failed_check_count_ + 1 : 0;
     checkpoint_ = {now, block_count};
     // A pause fails one check.
-    is_overloaded_ = failed_check_count_ >= (overload_time_ > now - kOverloadMemory ? 1 : 2);
+    is_overloaded_ = overload_time_ > now - kOverloadMemory
+                         ? has_failed
+                         : failed_check_count_ >= 2 && lag > kMaxHarmlessLag;
   }
 
   std::optional<Checkpoint> checkpoint_;

@@ -8,12 +8,14 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <list>
 #include <system_error>
 
 #include "capture/backlog_tracker.h"
 #include "capture/mirror_delay_tracker.h"
 #include "capture/pcap_decoder.h"
 #include "capture/sockets.h"
+#include "capture/stream_buffer.h"
 #include "capture/stream_listener.h"
 #include "common/protocol_limits.h"
 #include "common/recent_warnings.h"
@@ -23,6 +25,8 @@ namespace {
 
 constexpr size_t kReadSize = 128 << 10;
 constexpr size_t kMaxBytesPerDrain = 4 << 20;
+// With a StreamBuffer, a drain records this much of a stream before it empties the sockets again.
+constexpr size_t kMaxBytesPerTurn = 1 << 20;
 // A smaller backlog waits for the next periodic drain() and wakes no thread.
 constexpr int kWakeupBacklogBytes = 24 << 10;
 // A shorter read fits in Linux's initial receive window, so it cannot have blocked the sender.
@@ -78,8 +82,8 @@ bool is_http_request(ByteSpan bytes) {
 class PcapStreamInput final : public CaptureInput {
  public:
   PcapStreamInput(std::shared_ptr<StreamListener> listener, size_t reader_index,
-                  FileDescriptor poll_set, const PcapStreamOptions& options, const Clock& clock,
-                  PacketSink& sink)
+                  FileDescriptor poll_set, const PcapStreamOptions& options, size_t buffer_bytes,
+                  const Clock& clock, PacketSink& sink)
       : listener_(std::move(listener)),
         reader_index_(reader_index),
         poll_set_(std::move(poll_set)),
@@ -88,7 +92,8 @@ class PcapStreamInput final : public CaptureInput {
         clock_(clock),
         sink_(sink),
         dispatcher_(listener_->get_name(), options.frames, sink),
-        drained_through_(clock.now()) {}
+        drained_through_(clock.now()),
+        buffer_(buffer_bytes, kReadSize) {}
 
   int get_descriptor() const override { return poll_set_.get(); }
 
@@ -99,7 +104,7 @@ class PcapStreamInput final : public CaptureInput {
     }
     for (auto connection = connections_.begin(); connection != connections_.end();) {
       if (drain_connection(*connection)) {
-        drained_through = std::min(drained_through, connection->backlog.get_drained_through());
+        drained_through = std::min(drained_through, connection->get_drained_through());
         ++connection;
       } else {
         connection = close_connection(connection);
@@ -120,7 +125,23 @@ class PcapStreamInput final : public CaptureInput {
   }
 
  private:
+  // When the bytes of one read arrived.
+  struct ArrivalTimes {
+    TimePoint min_time;
+    TimePoint max_time;
+    WallTime max_wall_time;
+  };
+  struct DeferredRead {
+    StreamBuffer::Chunk chunk;
+    size_t size = 0;
+    ArrivalTimes times;
+  };
   struct Connection {
+    TimePoint get_drained_through() const {
+      return deferred_reads.empty() ? backlog.get_drained_through()
+                                    : deferred_reads.front().times.min_time;
+    }
+
     AcceptedSocket socket;
     BacklogTracker backlog;
     PcapDecoder decoder;
@@ -132,6 +153,7 @@ class PcapStreamInput final : public CaptureInput {
     TimePoint last_data_time;
     bool is_broken = false;
     MirrorDelayTracker delay;
+    std::list<DeferredRead> deferred_reads;  // Not decoded yet, oldest first.
   };
   enum class ReadStatus { kMore, kEmpty, kClosed };
 
@@ -147,7 +169,7 @@ class PcapStreamInput final : public CaptureInput {
     return has_backlog;
   }
 
-  std::vector<Connection>::iterator close_connection(std::vector<Connection>::iterator connection) {
+  std::list<Connection>::iterator close_connection(std::list<Connection>::iterator connection) {
     if (connection->is_feed) {
       listener_->remove_feed(connection->feed, connection->is_broken, connection->last_data_time,
                              clock_.now());
@@ -179,9 +201,16 @@ class PcapStreamInput final : public CaptureInput {
 
   // Returns false if the connection has ended.
   bool drain_connection(Connection& connection) {
+    // No new bytes would wake the thread for the rest.
+    const size_t max_size = !connection.deferred_reads.empty() &&
+                                    get_queued_byte_count(connection.socket.descriptor) == 0
+                                ? kMaxBytesPerDrain
+                                : kMaxBytesPerTurn;
+    Result<ReadStatus> status =
+        decode_deferred_reads(connection, max_size).map([] { return ReadStatus::kMore; });
     SocketReads reads{clock_.now()};
-    Result<ReadStatus> status = ReadStatus::kMore;
-    while (status == ReadStatus::kMore && reads.byte_count < kMaxBytesPerDrain) {
+    while (status == ReadStatus::kMore && reads.byte_count < kMaxBytesPerDrain &&
+           (connection.deferred_reads.empty() || !buffer_.is_full())) {
       status = read_connection(connection, reads);
     }
     reads.end = clock_.now();
@@ -205,31 +234,62 @@ class PcapStreamInput final : public CaptureInput {
   }
 
   Result<ReadStatus> read_connection(Connection& connection, SocketReads& reads) {
-    uint8_t* const buffer = get_read_buffer();
-    std::vector<uint8_t>& partial_record = connection.partial_record;
-    const ssize_t size =
-        recv(connection.socket.descriptor.get(), buffer + partial_record.size(), kReadSize, 0);
-    if (size < 0 && errno == EAGAIN) return ReadStatus::kEmpty;
+    const bool is_deferred = !connection.deferred_reads.empty() ||
+                             (reads.byte_count >= kMaxBytesPerTurn && !buffer_.is_full());
+    StreamBuffer::Chunk chunk = is_deferred ? buffer_.take_chunk() : nullptr;
+    const ssize_t size = recv(connection.socket.descriptor.get(),
+                              chunk ? chunk.get() : get_read_position(connection), kReadSize, 0);
+    const int error = errno;
+    if (size < 0 && error == EAGAIN) return ReadStatus::kEmpty;
+    if (size <= 0) BIFROST_TRY(decode_deferred_reads(connection, SIZE_MAX));
     if (size < 0) {
-      return make_error(errno == ECONNRESET ? ErrorCode::kIo : ErrorCode::kTimeout, "{}",
-                        std::generic_category().message(errno));
+      return make_error(error == ECONNRESET ? ErrorCode::kIo : ErrorCode::kTimeout, "{}",
+                        std::generic_category().message(error));
     }
     if (size == 0) return finish_stream(connection);
     reads.byte_count += size;
     connection.last_data_time = clock_.now();
     reads.was_full |= was_buffer_full(connection, size);
-    std::ranges::copy(partial_record, buffer);
-    ByteSpan input(buffer, partial_record.size() + size);
-    if (!connection.is_feed) connection.may_carry_packets = !is_http_request(input);
-    BIFROST_TRY(decode_records(connection, input));
-    partial_record.assign(input.begin(), input.end());
+    const ArrivalTimes times{connection.backlog.get_drained_through(), connection.last_data_time,
+                             clock_.wall_now()};
+    if (chunk) {
+      connection.deferred_reads.push_back({std::move(chunk), size_t(size), times});
+    } else {
+      BIFROST_TRY(decode_read(connection, size, times));
+    }
     // A short read may hide an end of stream. If a sender has reconnected, that end must be seen
     // before the new stream starts, or the time between them would count as covered.
     const bool may_have_successor = !connections_.back().is_feed;
     return size_t(size) == kReadSize || may_have_successor ? ReadStatus::kMore : ReadStatus::kEmpty;
   }
 
-  Result<> decode_records(Connection& connection, ByteSpan& input) {
+  static uint8_t* get_read_position(const Connection& connection) {
+    return get_read_buffer() + connection.partial_record.size();
+  }
+
+  Result<> decode_deferred_reads(Connection& connection, size_t max_size) {
+    for (size_t size = 0; size < max_size && !connection.deferred_reads.empty();) {
+      const DeferredRead& read = connection.deferred_reads.front();
+      std::copy_n(read.chunk.get(), read.size, get_read_position(connection));
+      BIFROST_TRY(decode_read(connection, read.size, read.times));
+      size += read.size;
+      connection.deferred_reads.pop_front();
+    }
+    return {};
+  }
+
+  // The `size` new bytes are at get_read_position().
+  Result<> decode_read(Connection& connection, size_t size, const ArrivalTimes& times) {
+    std::vector<uint8_t>& partial_record = connection.partial_record;
+    std::ranges::copy(partial_record, get_read_buffer());
+    ByteSpan input(get_read_buffer(), partial_record.size() + size);
+    if (!connection.is_feed) connection.may_carry_packets = !is_http_request(input);
+    BIFROST_TRY(decode_records(connection, input, times));
+    partial_record.assign(input.begin(), input.end());
+    return {};
+  }
+
+  Result<> decode_records(Connection& connection, ByteSpan& input, const ArrivalTimes& times) {
     while (true) {
       BIFROST_ASSIGN(const size_t count, connection.decoder.decode_frames(input, frames_));
       if (!connection.is_feed && connection.decoder.has_header()) start_feed(connection);
@@ -238,7 +298,7 @@ class PcapStreamInput final : public CaptureInput {
             {drops.drop_count, drops.frame_count, drained_through_ - drops.duration});
       }
       if (count == 0) return {};
-      check_delay(connection);
+      check_delay(connection, times);
       const std::optional<LinkType> link_type = find_link_type(connection.decoder.get_link_type());
       if (link_type && connection.decoder.is_merged()) {
         const FlaggedFrame frame{frames_.front(), {.is_merged = true}};
@@ -250,14 +310,14 @@ class PcapStreamInput final : public CaptureInput {
   }
 
   // Extends `late_start_` if the frames that were just decoded are late.
-  void check_delay(Connection& connection) {
+  void check_delay(Connection& connection, const ArrivalTimes& times) {
     const std::optional<WallTime> capture_time = connection.decoder.get_capture_time();
     if (!capture_time) return;
-    const TimePoint now = connection.last_data_time;
-    const std::optional<TimePoint> due_time = connection.delay.add_frames(
-        {*connection.decoder.get_first_capture_time(), *capture_time,
-         connection.backlog.get_drained_through(), now, clock_.wall_now()},
-        max_delay_);
+    const TimePoint now = times.max_time;
+    const std::optional<TimePoint> due_time =
+        connection.delay.add_frames({*connection.decoder.get_first_capture_time(), *capture_time,
+                                     times.min_time, now, times.max_wall_time},
+                                    max_delay_);
     if (due_time) late_start_ = std::min(late_start_, std::max(*due_time, now - kBucketLifetime));
   }
 
@@ -318,7 +378,8 @@ class PcapStreamInput final : public CaptureInput {
   PacketSink& sink_;
   FrameDispatcher dispatcher_;
   TimePoint drained_through_;
-  std::vector<Connection> connections_;  // In order of arrival.
+  StreamBuffer buffer_;
+  std::list<Connection> connections_;  // In order of arrival.
   bool is_refusing_ = false;
   TimePoint late_start_ = TimePoint::max();  // When the late frames of this drain() were due.
   std::array<ByteSpan, PacketBatch::kCapacity> frames_;
@@ -337,7 +398,8 @@ Result<std::vector<std::unique_ptr<CaptureInput>>> create_pcap_stream_inputs(
     BIFROST_ASSIGN(FileDescriptor poll_set, create_poll_set());
     BIFROST_TRY(add_to_poll_set(poll_set, listener->get_socket()));
     inputs.push_back(std::make_unique<PcapStreamInput>(listener, inputs.size(), std::move(poll_set),
-                                                       options, clock, *sink));
+                                                       options, options.ring_bytes / sinks.size(),
+                                                       clock, *sink));
   }
   return inputs;
 }

@@ -18,6 +18,7 @@ struct PcapStreamOptions {
   // The backlog that a sender can hold without dropping. tcpdump's default ring of 2 MiB holds
   // about 1 MiB of the stream of minimum-size frames.
   size_t sender_buffer_bytes = 1 << 20;
+  size_t ring_bytes = 0;             // The total of the sinks' StreamBuffers.
   std::vector<Prefix> senders;       // If not empty, connections from other addresses are refused.
   Duration max_mirror_delay = 50ms;  // What the probe's lookups allow for.
   // Keeps the number of streams over a restart, unless it is empty.

@@ -42,7 +42,12 @@ bool has_invalid_ipv4_header(const IpPayload& payload) {
 
 PseudowireFindings find_pseudowires(std::span<const ByteSpan> frames, LinkType link_type) {
   PseudowireFindings findings;
+  constexpr size_t kTypeOffset = 12;
   for (const ByteSpan frame : frames) {
+    if (link_type == LinkType::kEthernet && frame.size() >= kTypeOffset + 2 &&
+        load_big_u16(&frame[kTypeOffset]) == frame_format::kEtherTypeIpv4) [[likely]] {
+      continue;
+    }
     const std::optional<TypedPayload> payload = remove_vlan_tags(frame, link_type);
     if (payload && payload->type != frame_format::kEtherTypeIpv4 &&
         payload->type != frame_format::kEtherTypeIpv6) [[unlikely]] {

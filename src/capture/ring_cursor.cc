@@ -45,9 +45,12 @@ RingCursor::Progress RingCursor::consume_blocks(FrameDispatcher& dispatcher, Tim
 
 uint64_t RingCursor::skip_blocks(FrameDispatcher& dispatcher, TimePoint now) {
   if (!overload_detector_.needs_backlog(now)) return 0;
+  // A full ring bounds the lag, but loses frames anyway.
+  const Duration lag = overflows_.empty() ? now - drained_through_ : Duration::max();
   uint64_t skipped_count = 0;
   for (size_t count = ring_.count_ready_blocks(); count > 0; --count) {
-    if (std::bernoulli_distribution(overload_detector_.get_read_probability(count, now))(random_))
+    if (std::bernoulli_distribution(overload_detector_.get_read_probability(count, lag, now))(
+            random_))
       break;
     const uint32_t frame_count = ring_.skip_block();
     dispatcher.add_local_loss(frame_count);

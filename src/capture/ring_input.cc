@@ -73,6 +73,7 @@ class RingInput final : public CaptureInput {
       dispatcher_.report_gap({wire::GAP_REASON_CAPTURE_DROPS, previous, now,
                               double(drop_count) / double(packet_count)});
     }
+    report_interface_drops(source_->take_interface_drops(), now);
     if (source_->take_carrier_loss()) report_carrier_loss(previous);
     const Result<> status = source_->check_interface();
     set_backlog_event(status && progress.has_backlog);
@@ -131,6 +132,22 @@ class RingInput final : public CaptureInput {
                    fmt::format("input {}: packets arrive faster than they are read; raise "
                                "thread_count, or give the probe more CPU time",
                                interface_name_));
+  }
+
+  // `start_time` precedes the call that returned `drops`. The rates omit these frames, because the
+  // counters arrive too late.
+  void report_interface_drops(const InterfaceDrops& drops, TimePoint start_time) {
+    if (drops.drop_count == 0) return;
+    get_counter("probe_interface_drops_total", "Frames that a NIC or veth dropped before capture.")
+        .Increment(double(drops.drop_count));
+    dispatcher_.report_gap(
+        {wire::GAP_REASON_CAPTURE_DROPS, start_time - drops.max_age, clock_.now(),
+         double(drops.drop_count) / double(drops.drop_count + drops.received_count)});
+    record_warning(
+        interface_name_ + "interface_drops",
+        fmt::format("input {0}: the interface drops frames before their capture; enlarge "
+                    "its queues with `ethtool -G {0}`, or add some with `ethtool -L {0}`",
+                    interface_name_));
   }
 
   void reopen_source() {

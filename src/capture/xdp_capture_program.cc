@@ -28,7 +28,7 @@ XdpCaptureProgram::XdpCaptureProgram(std::shared_ptr<XdpRingSet> rings,
                                      bool discards_frames)
     : rings_(std::move(rings)),
       pin_directory_(std::move(pin_directory)),
-      settings_{rings_->get_block_count(), has_tunnel, discards_frames, kMayReorderStores} {}
+      settings_{has_tunnel, discards_frames, kMayReorderStores} {}
 
 XdpCaptureProgram::~XdpCaptureProgram() {
   unlock_interface();
@@ -101,6 +101,7 @@ Result<std::shared_ptr<bpf_object>> XdpCaptureProgram::load_object(
                             !dispatcher);
   if (!reuse_map("states", rings_->get_states_descriptor()) ||
       !reuse_map("blocks", rings_->get_blocks_descriptor()) ||
+      !reuse_map("pool", rings_->get_pool_descriptor()) ||
       (dispatcher && !reuse_map("stages", dispatcher->get_stages_descriptor())) ||
       bpf_map__set_initial_value(bpf_object__find_map_by_name(object.get(), ".rodata"), &settings_,
                                  sizeof(settings_)) != 0 ||

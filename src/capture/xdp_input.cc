@@ -11,6 +11,8 @@
 namespace bifrost {
 namespace {
 
+constexpr size_t kMinSentRingBytes = 1 << 20;
+
 // What the threads of one input share.
 class XdpCapture {
  public:
@@ -19,7 +21,9 @@ class XdpCapture {
         rings_(std::move(rings)),
         program_(rings_, options.pin_directory, options.frames.tunnel.has_value(),
                  options.discards_frames),
-        sent_rings_({.ring_bytes = options.ring_bytes, .ignores_received_frames = true},
+        sent_rings_({.ring_bytes = std::clamp(options.ring_bytes / thread_count, kMinSentRingBytes,
+                                              AfPacketOptions().ring_bytes),
+                     .ignores_received_frames = true},
                     thread_count, options.queue_count) {}
 
   Result<std::unique_ptr<RingSource>> open_rings(size_t thread_index,
@@ -36,6 +40,7 @@ class XdpCapture {
       return make_error(attachment.error().code, "interface {}: {}", options_.interface_name,
                         attachment.error().message);
     }
+    if (thread_index == 0) BIFROST_TRY(interface->monitor_drops());
     if (is_router) BIFROST_TRY(sent_rings_.open_rings(thread_index, *interface, poll_set));
     for (auto& ring : rings_->create_views(thread_index)) interface->add_ring(std::move(ring));
     interface->set_check([this, attachment = *attachment, &checked = *interface]() -> Result<> {

@@ -9,7 +9,7 @@
 
 namespace bifrost {
 
-// `ring_bytes` is for each CPU, and for each sink's rings of sent frames.
+// `ring_bytes` is for all CPUs together. The rings of sent frames take at most as much again.
 struct XdpInputOptions : AfPacketOptions {
   std::filesystem::path pin_directory = "/run/bifrost/bpf";
   // Drops each frame after copying it, which spares the kernel a socket buffer: see "Discarding" in

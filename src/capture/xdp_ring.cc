@@ -2,8 +2,6 @@
 
 #include <bpf/libbpf.h>
 
-#include <bit>
-
 #include "capture/packet_ring.h"
 #include "xdp/bpf_objects.h"
 
@@ -28,12 +26,6 @@ Result<FileDescriptor> create_shared_array(const char* name, size_t value_size, 
   if (map) return map;
   return make_system_error(
       "create", fmt::format("XDP rings of {} bytes, which needs CAP_BPF", value_size * count));
-}
-
-// A virtual machine may have hundreds of possible CPUs, of which a few are online.
-Result<size_t> find_last_online_cpu() {
-  BIFROST_ASSIGN(const std::string ranges, read_file("/sys/devices/system/cpu/online"));
-  return std::strtoul(&ranges[ranges.find_last_of(",-") + 1], nullptr, 10);
 }
 
 }  // namespace
@@ -70,9 +62,8 @@ class XdpRingSet::View final : public FrameRing {
 
   uint32_t skip_block() override {
     const uint64_t end_count = get_block().end_frame_count;
-    const uint64_t block_count = read_.position / kXdpBlockSize + 1;
-    read_.position = block_count * kXdpBlockSize;
-    std::atomic_ref(state_.released_block_count).store(block_count, std::memory_order_release);
+    read_.position = (read_.position / kXdpBlockSize + 1) * kXdpBlockSize;
+    rings_->release_block(std::exchange(read_.block_index, get_block().next_index));
     return end_count - std::exchange(read_.frame_count, end_count);
   }
 
@@ -95,10 +86,7 @@ class XdpRingSet::View final : public FrameRing {
     return read_.reader_index == reader_index_;
   }
 
-  const XdpBlock& get_block() const {
-    const size_t count = rings_->block_count_;
-    return rings_->blocks_.get()[cpu_ * count + read_.position / kXdpBlockSize % count];
-  }
+  const XdpBlock& get_block() const { return rings_->blocks_.get()[read_.block_index]; }
 
   void dispatch_records(size_t end_offset, FrameDispatcher& dispatcher) {
     const uint8_t* const data = get_block().data;
@@ -136,17 +124,28 @@ Result<std::shared_ptr<XdpRingSet>> XdpRingSet::create(size_t ring_bytes, size_t
   auto rings = std::make_shared<XdpRingSet>();
   const int cpu_count = libbpf_num_possible_cpus();
   if (cpu_count <= 0) return make_system_error("count", "the possible CPUs");
-  BIFROST_ASSIGN(const size_t last_cpu, find_last_online_cpu());
-  rings->block_count_ = std::bit_floor(ring_bytes / kXdpBlockSize);
   rings->reader_count_ = reader_count;
   rings->read_states_ = std::vector<ReadState>(cpu_count);
-  const size_t block_count = (last_cpu + 1) * rings->block_count_;
+  const size_t block_count = cpu_count + 1 + ring_bytes / kXdpBlockSize;
   BIFROST_ASSIGN(rings->blocks_map_, create_shared_array("blocks", sizeof(XdpBlock), block_count));
   BIFROST_ASSIGN(rings->states_map_,
                  create_shared_array("states", sizeof(XdpRingState), cpu_count));
   BIFROST_ASSIGN(rings->blocks_, map_array<XdpBlock>(rings->blocks_map_.get(), block_count));
   BIFROST_ASSIGN(rings->states_, map_array<XdpRingState>(rings->states_map_.get(), cpu_count));
+  BIFROST_ASSIGN(rings->pool_map_, create_shared_array("pool", sizeof(XdpBlockPool), 1));
+  BIFROST_ASSIGN(rings->pool_, map_array<XdpBlockPool>(rings->pool_map_.get(), 1));
+  for (int cpu = 0; cpu < cpu_count; ++cpu)
+    rings->states_.get()[cpu].block_index = rings->read_states_[cpu].block_index = cpu;
+  rings->pool_->head = rings->last_free_index_ = cpu_count;
+  for (size_t index = cpu_count + 1; index < block_count; ++index) rings->release_block(index);
   return rings;
+}
+
+void XdpRingSet::release_block(uint32_t index) {
+  XdpBlock* const blocks = blocks_.get();
+  blocks[index].next_index = kXdpNoBlock;
+  std::atomic_ref(blocks[last_free_index_.exchange(index)].next_index)
+      .store(index, std::memory_order_release);
 }
 
 std::vector<std::unique_ptr<FrameRing>> XdpRingSet::create_views(size_t reader_index) {

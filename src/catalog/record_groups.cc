@@ -18,6 +18,45 @@ auto find_records_within(const RecordList& records, const Prefix& prefix) {
   return std::ranges::subrange(first, last);
 }
 
+// True if the groups of `records`, which are a new record and those that enclose it, depend on no
+// other record. Only the repeated alerts of an aggregate's hosts affect each other.
+bool is_independent_addition(const RecordList& records) {
+  const IncidentRecord& added = *records.back();
+  return !added.is_aggregate && !added.sole_member &&
+         std::ranges::none_of(records, [&](const IncidentRecord* aggregate) {
+           return aggregate->is_aggregate &&
+                  std::ranges::any_of(records, [&](const IncidentRecord* record) {
+                    return record->repeated_at > aggregate->opened_at + kAggregatedBurstDuration;
+                  });
+         });
+}
+
+void insert_record(const IncidentRecord* record, RecordList& records) {
+  records.insert(find_records_within(records, record->filter.destination).end(), record);
+}
+
+// Copies the state of `record`, within whose destination `groups` has no record, from `part`.
+template <typename Groups>
+void add_to_groups(const IncidentRecord* record, const Groups& part, Groups& groups) {
+  const std::string& id = record->id;
+  for (const auto list :
+       {&Groups::records, &Groups::primaries, &Groups::targets, &Groups::prefix_targets}) {
+    if (std::ranges::count(part.*list, record) > 0) insert_record(record, groups.*list);
+  }
+  const IncidentRecord* primary = groups.primaries_by_id[id] = part.primaries_by_id.at(id);
+  if (primary != record) groups.merged_ids[primary->id].insert(id);
+  if (const auto target = part.targets_by_id.find(id); target != part.targets_by_id.end()) {
+    groups.targets_by_id.insert(*target);
+    if (target->second != record) groups.served_ids[target->second->id].insert(id);
+  }
+  if (const auto outers = part.overlapping_records.find(id);
+      outers != part.overlapping_records.end()) {
+    groups.overlapping_records.insert(*outers);
+    for (const IncidentRecord* outer : outers->second)
+      insert_record(record, groups.overlapping_records[outer->id]);
+  }
+}
+
 }  // namespace
 
 void IncidentCatalog::mark_changed(const IncidentRecord& record) {
@@ -32,11 +71,29 @@ const IncidentCatalog::Groups& IncidentCatalog::get_groups() const {
     changed_destinations_.clear();
   }
   while (!changed_destinations_.empty()) {
-    Prefix outermost = *changed_destinations_.begin();
-    for (int length = 0; length < outermost.length; ++length) {
-      const Prefix enclosing = make_prefix(outermost.address, length);
-      const auto open = open_ids_.lower_bound({enclosing, ""});
-      if (open != open_ids_.end() && open->first == enclosing) outermost = enclosing;
+    const Prefix changed = *changed_destinations_.begin();
+    RecordList records;
+    for (int length = 0; length < changed.length; ++length) {
+      const Prefix enclosing = make_prefix(changed.address, length);
+      for (auto open = open_ids_.lower_bound({enclosing, ""});
+           open != open_ids_.end() && open->first == enclosing; ++open) {
+        records.push_back(&records_.at(open->second));
+      }
+    }
+    const Prefix outermost = records.empty() ? changed : records.front()->filter.destination;
+    // In a burst, each alert adds one host to an aggregate of up to kMaxMergedRecordCount.
+    const auto added = open_ids_.lower_bound({changed, ""});
+    const auto is_within = [&](auto open) {
+      return open != open_ids_.end() && changed.contains(open->first);
+    };
+    if (changed_destinations_.size() == 1 && is_within(added) && added->first == changed &&
+        !is_within(std::next(added)) && find_records_within(groups_->records, changed).empty()) {
+      records.push_back(&records_.at(added->second));
+      if (is_independent_addition(records)) {
+        add_to_groups(records.back(), build_groups(records), *groups_);
+        changed_destinations_.clear();
+        break;
+      }
     }
     while (!changed_destinations_.empty() && outermost.contains(*changed_destinations_.begin()))
       changed_destinations_.erase(changed_destinations_.begin());

@@ -87,6 +87,9 @@ Result<HttpClientOptions> resolve_options(ConnectionFlags flags) {
   if (options.url.empty()) {
     options.url = get_local_url(config);
     if (config.tls) options.server_name = read_server_name(*config.tls).value_or("");
+    // The file that selects the manager also names its certificate, so no CA has to confirm it.
+    if (!options.server_name.empty() && options.ca_file.empty())
+      options.server_certificate_file = config.tls->certificate_file;
   }
   if (options.bearer_token.empty()) {
     BIFROST_ASSIGN(options.bearer_token, read_most_privileged_token(config.tokens));

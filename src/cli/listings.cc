@@ -141,7 +141,11 @@ std::string describe_configuration_change(const Json& change) {
 }
 
 std::string describe_incident_record(const Json& record) {
-  if (record.contains("text")) return record.at("text");
+  if (record.contains("text")) {
+    std::string text = record.at("text");
+    std::ranges::replace(text, '\n', ' ');
+    return text;
+  }
   std::vector<std::string> parts;
   if (record.contains("vector")) {
     parts.push_back(record.contains("destination") ? describe_traffic(record)

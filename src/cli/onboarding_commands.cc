@@ -38,6 +38,7 @@ struct Arguments {
   std::vector<SerialNumber> serial_numbers;
   int lifetime_days = kDefaultCertificateLifetime / std::chrono::days(1);
   int grace_s = 60;
+  bool shows_installed_roster = false;
 
   Duration get_lifetime() const { return std::chrono::days(lifetime_days); }
   path get_trust_file() const { return trust_file.value_or(kTrustFile); }
@@ -304,8 +305,7 @@ void print_roster_summary(const Roster& roster, Section table) {
   }
 }
 
-Result<> print_roster(const path& roster_file) {
-  BIFROST_ASSIGN(const SignedRoster file, read_roster_file(roster_file));
+Result<> print_roster(const SignedRoster& file) {
   Section table{.column_names = {"ASN", "NAME", "CONTACT", "NEIGHBORS", "PREFIXES"}};
   for (const Member& member : file.roster.get_members()) {
     std::string prefixes = fmt::format("{}", fmt::join(member.prefixes, " "));
@@ -399,8 +399,9 @@ void add_roster_editing_commands(CLI::App& group, const ArgumentsPointer& argume
 
   CLI::App& sign = add_file_command(group, "sign", "Add one signer's signature", [arguments] {
     const path& file = arguments->roster_file;
-    return (require_absent(get_previous_roster_file(file)) ? print_roster(file)
-                                                           : print_roster_diff({}, file, {}))
+    return (require_absent(get_previous_roster_file(file))
+                ? read_roster_file(file).and_then(print_roster)
+                : print_roster_diff({}, file, {}))
         .and_then([&] { return sign_roster_file(file, arguments->key_file); });
   });
   add_parsed_option(sign, "--key", "FILE", arguments->key_file, parse_path,
@@ -411,8 +412,15 @@ void add_roster_editing_commands(CLI::App& group, const ArgumentsPointer& argume
 void add_roster_commands(CLI::App& app, const ArgumentsPointer& arguments) {
   CLI::App& group = add_command_group(app, "roster", "Edit, sign, verify and install the roster");
   add_roster_editing_commands(group, arguments);
-  set_command_action(*group.add_subcommand("show", "Show the members, without verifying"),
-                     [arguments] { return print_roster(arguments->roster_file); });
+  CLI::App& show = *group.add_subcommand("show", "Show the members, without verifying");
+  show.add_flag("--installed", arguments->shows_installed_roster,
+                "The roster in force on this host");
+  add_directory_option(show, *arguments);
+  set_command_action(show, [arguments] {
+    return (arguments->shows_installed_roster ? read_installed_roster(arguments->directory)
+                                              : read_roster_file(arguments->roster_file))
+        .and_then(print_roster);
+  });
 
   CLI::App& verify = *group.add_subcommand("verify", "Check that a quorum has signed");
   set_command_action(verify, [arguments] { return verify_roster_file(*arguments); });
@@ -433,6 +441,7 @@ void add_roster_commands(CLI::App& app, const ArgumentsPointer& arguments) {
                       arguments->roster_file, parse_path, "The roster")
         ->default_str(kRosterFile);
   }
+  show.get_option("--installed")->excludes("--roster");
   add_roster_diff_command(group, arguments);
   add_roster_status_command(group);
 }

@@ -63,10 +63,25 @@ Result<> report_unlisted_prefixes(const TokenArguments& arguments) {
   return {};
 }
 
+std::string get_token_file(const std::string& name) {
+  return fmt::format("manager/{}.token", name);
+}
+
+Result<> apply_token_changes(const FileChanges& changes) {
+  BIFROST_TRY(write_changes(changes));
+  for (const FileChange& change : changes)
+    fmt::print("{} {}\n", change.is_removal ? "removed" : "wrote", change.path.native());
+  fmt::print("{}\n",
+             changes.empty()
+                 ? "no change"
+                 : "Copy the files to the managers' hosts, then: systemctl reload 'bifrost-*'");
+  return {};
+}
+
 Result<> add_token(const TokenArguments& arguments) {
   BIFROST_TRY(validate_name(arguments.name));
   const std::filesystem::path directory = arguments.directory;
-  const std::string token_file = fmt::format("manager/{}.token", arguments.name);
+  const std::string token_file = get_token_file(arguments.name);
   BIFROST_ASSIGN(const std::string table, format_token_table(arguments, token_file));
   BIFROST_ASSIGN(const auto config_files, list_manager_files(directory));
   BIFROST_TRY(require_absent(directory / token_file));
@@ -78,26 +93,56 @@ Result<> add_token(const TokenArguments& arguments) {
       return make_input_error("{} already has a token {}", file.native(), arguments.name);
     BIFROST_ASSIGN(changes.emplace_back(), append_toml(file, table));
   }
-  BIFROST_TRY(write_changes(changes));
-  for (const FileChange& change : changes) fmt::print("wrote {}\n", change.path.native());
-  fmt::print("Copy the files to the managers' hosts, then: systemctl reload 'bifrost-*'\n");
+  BIFROST_TRY(apply_token_changes(changes));
   return report_unlisted_prefixes(arguments);
+}
+
+// Deletes only the file that add_token() writes, and only if no other entry names it.
+Result<> remove_token(const TokenArguments& arguments) {
+  BIFROST_TRY(validate_name(arguments.name));
+  const auto token_file =
+      std::filesystem::path(arguments.directory) / get_token_file(arguments.name);
+  BIFROST_ASSIGN(const auto config_files, list_manager_files(arguments.directory));
+  FileChanges changes;
+  bool is_file_shared = false;
+  for (const std::filesystem::path& file : config_files) {
+    BIFROST_ASSIGN(const TomlTable root, read_toml_file(file));
+    const std::vector<TokenConfig> tokens = read_api_config(root).tokens;
+    for (size_t index = 0; index < tokens.size(); ++index) {
+      if (std::error_code error; tokens[index].name != arguments.name) {
+        is_file_shared |= std::filesystem::equivalent(tokens[index].file, token_file, error);
+        continue;
+      }
+      if (tokens.size() == 1)
+        return make_input_error("{} is the only token of {}; add another one first", arguments.name,
+                                file.native());
+      BIFROST_ASSIGN(changes.emplace_back(), remove_toml_table(file, "api.tokens", index));
+    }
+  }
+  if (!is_file_shared && !require_absent(token_file))
+    changes.push_back({.path = token_file, .is_removal = true});
+  return apply_token_changes(changes);
+}
+
+CLI::App& add_token_subcommand(CLI::App& group, const char* name, const char* description,
+                               TokenArguments& arguments) {
+  CLI::App& command = *group.add_subcommand(name, description);
+  command.add_option("name", arguments.name, "The actor in the audit log")->required();
+  command.add_option("-d,--directory", arguments.directory, "The member's configuration directory")
+      ->type_name("DIRECTORY")
+      ->capture_default_str();
+  return command;
 }
 
 }  // namespace
 
 void add_token_command(CLI::App& app) {
   CLI::App& group = *app.add_subcommand("token", "Manage API tokens")->require_subcommand(1);
-  CLI::App& command =
-      *group.add_subcommand("add", "Create a token, and add it to each manager's configuration");
   const auto arguments = std::make_shared<TokenArguments>();
-  command.add_option("name", arguments->name, "The actor in the audit log")->required();
+  CLI::App& command = add_token_subcommand(
+      group, "add", "Create a token, and add it to each manager's configuration", *arguments);
   command.add_option("--role", arguments->role)
       ->transform(make_choice_validator({"operator", "read_only"}))
-      ->capture_default_str();
-  command
-      .add_option("-d,--directory", arguments->directory, "The member's configuration directory")
-      ->type_name("DIRECTORY")
       ->capture_default_str();
   auto* scope = command.add_option_group("Scope")->require_option(1);
   scope->add_option("--prefix", arguments->prefixes, "What a customer may see and alert")
@@ -105,6 +150,11 @@ void add_token_command(CLI::App& app) {
       ->delimiter(',');
   scope->add_flag("--unscoped")->description("Access to the whole member");
   set_command_action(command, [arguments] { return add_token(*arguments); });
+  set_command_action(
+      add_token_subcommand(group, "remove",
+                           "Delete a token, and remove it from each manager's configuration",
+                           *arguments),
+      [arguments] { return remove_token(*arguments); });
 }
 
 }  // namespace bifrost

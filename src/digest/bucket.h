@@ -40,6 +40,7 @@ struct Bucket {
   std::shared_ptr<const FingerprintFilter> filter;
   std::optional<FilterLocation> location;
   UncertainFlows uncertain_flows;
+  size_t packet_count = 0;  // After a restart, an estimate from the filter's size.
 
   bool is_staged() const { return !areas.empty(); }
   bool is_in_memory() const { return is_staged() || filter != nullptr; }

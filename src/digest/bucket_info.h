@@ -19,6 +19,8 @@ struct BucketInfo {
   TimePoint end;
   double false_match_rate = kFalseMatchRate;
   bool is_recovered = false;  // Sealed by an earlier process, whose trial counts are lost.
+  // Only in DigestLookupResult::uncertain_buckets: the uncertain flows per packet, above 0.
+  double uncertain_fraction = 0;
 };
 
 struct BucketResult {

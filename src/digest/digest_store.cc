@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <climits>
 #include <deque>
 #include <ranges>
 
@@ -22,6 +23,7 @@ namespace {
 constexpr std::array kDirections = {wire::DIRECTION_IN, wire::DIRECTION_OUT};
 // Nothing is recorded while open() reads filters. The others stay on disk until they expire.
 constexpr size_t kMaxPreloadSize = 512 << 20;
+constexpr size_t kFilterBitsPerPacket = 19;
 // For this many sync intervals, a bucket that is not yet durable may exceed the memory limit.
 constexpr int kEvictionGraceIntervalCount = 3;
 
@@ -114,6 +116,7 @@ class DigestStoreImpl final : public DigestStore {
     remove_expired_buckets(state);
     if (!staged.areas.empty()) {
       bucket.info.end = end;
+      bucket.packet_count = staged.packet_count;
       bucket.areas = std::move(staged.areas);
       bucket.uncertain_flows = std::move(staged.uncertain_flows);
       interval.bucket = std::make_shared<Bucket>(std::move(bucket));
@@ -154,7 +157,10 @@ class DigestStoreImpl final : public DigestStore {
       std::vector<uint32_t> candidates = search.select_candidates(bucket);
       if (candidates.empty()) return;
       if (auto indexes = search.select_uncertain(bucket, candidates); !indexes.empty()) {
+        const size_t flow_count = bucket.uncertain_flows->size();
         result.uncertain_buckets.push_back({bucket.info, 0, std::move(indexes)});
+        result.uncertain_buckets.back().bucket.uncertain_fraction =
+            double(flow_count) / double(std::max(bucket.packet_count, flow_count));
       }
       if (bucket.is_in_memory()) {
         result.buckets.push_back(search.match_candidates(bucket, std::move(candidates)));
@@ -269,6 +275,7 @@ class DigestStoreImpl final : public DigestStore {
     DirectionState& state = directions_[direction];
     state.coverage = std::move(recovered.coverage);
     for (Bucket& bucket : recovered.buckets) {
+      bucket.packet_count = size_t{bucket.location->size} * CHAR_BIT / kFilterBitsPerPacket;
       state.closed_buckets.push_back(std::make_shared<Bucket>(std::move(bucket)));
     }
     state.open_bucket_id = loop_.generate_random();
@@ -300,7 +307,8 @@ class DigestStoreImpl final : public DigestStore {
             .hash = state.open_bucket->get_hash(),
             .areas = state.open_bucket->get_areas(),
             .protected_space = state.open_bucket->get_protected_space(),
-            .uncertain_flows = state.open_bucket->get_uncertain_flows()};
+            .uncertain_flows = state.open_bucket->get_uncertain_flows(),
+            .packet_count = state.open_bucket->get_packet_count()};
   }
 
   // Visits the buckets that have packets, oldest first.

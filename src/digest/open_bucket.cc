@@ -117,6 +117,10 @@ const std::shared_ptr<const ProtectedSpace>& OpenBucket::get_protected_space() c
   return generation_->protected_space;
 }
 
+size_t OpenBucket::get_packet_count() const {
+  return generation_->packet_count;
+}
+
 bool OpenBucket::is_full() const {
   return generation_->packet_count >= partition_count_ * kTargetPartitionSize;
 }

@@ -34,6 +34,7 @@ class OpenBucket {
 
   const KeyedHash& get_hash() const;
   const std::shared_ptr<const ProtectedSpace>& get_protected_space() const;
+  size_t get_packet_count() const;
   bool is_full() const;
   double get_dropped_fraction() const;
   // The areas that hold packets. Writers may still append to them.

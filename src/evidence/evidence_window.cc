@@ -48,22 +48,6 @@ std::vector<const LinkObservation*> list_deciding_arrivals(const RoundResult& ro
   return links;
 }
 
-// Returns `asn` and the members from which links without any probe lead to it.
-std::set<Asn> list_unprobed_region(const RoundResult& round, Asn asn) {
-  std::set<Asn> members{asn};
-  for (std::vector<Asn> stack{asn}; !stack.empty();) {
-    const Asn receiver = stack.back();
-    stack.pop_back();
-    for (const Asn peer : round.find_member(receiver)->unprobed_peers) {
-      const MemberObservation* sender = round.find_member(peer);
-      if (sender != nullptr && sender->unprobed_peers.contains(receiver) &&
-          members.insert(peer).second)
-        stack.push_back(peer);
-    }
-  }
-  return members;
-}
-
 using Interval = std::pair<TimePoint, TimePoint>;
 
 bool contains_time(const Interval& interval, TimePoint time) {
@@ -275,6 +259,10 @@ void EvidenceWindow::add_second_lookup(const std::shared_ptr<const RoundResult>&
       round.second_attributions = attribute_samples(*lookup).attributions;
     }
   }
+}
+
+void EvidenceWindow::remove_round(const std::shared_ptr<const RoundResult>& round) {
+  std::erase_if(rounds_, [&](const Round& each) { return each.result == round; });
 }
 
 bool EvidenceWindow::remove_rounds_before(TimePoint time) {

@@ -46,6 +46,7 @@ class EvidenceWindow {
   WeightedSamples start_second_lookup();
   // A second lookup becomes due once a stall's backlog has been recorded.
   void advance_time(TimePoint now) { now_ = std::max(now_, now); }
+  void remove_round(const std::shared_ptr<const RoundResult>& round);
   // Returns true if it removed a round whose samples are all older than `time`.
   bool remove_rounds_before(TimePoint time);
 

@@ -21,8 +21,6 @@ constexpr double kMaxCrowdFactor = 8;
 constexpr double kMinCountedPeakPps = 5;
 constexpr double kNegligibleFraction = 0.001;
 constexpr double kMinLimitPps = 1;
-// Two probes measure the same peak over different seconds.
-constexpr double kMaxPeakRatio = 1.2;
 // Silence with stray packets gives a ceiling below this.
 constexpr double kMaxIdleCeilingPps = 40;
 // A count of this multiple of the current one may be a backlog, and raises no share.
@@ -98,9 +96,13 @@ bool fails_handshakes(const LinkTraffic& traffic, const TrafficGroup& group) {
 }
 
 bool exceeds_normal_matches(const LinkTraffic& traffic, const TrafficGroup& group) {
+  // The destination's matches of an inseparable signature can exceed all traffic of a small link.
+  const double normal_pps =
+      is_separable(group) ? group.normal_pps
+                          : std::min(group.normal_pps, traffic.ceiling_pps.value_or(INFINITY) / 2);
   return get_lower_bound(traffic.sample_count) >
              group.normal_ratio * (traffic.vector_sample_count - traffic.sample_count) &&
-         traffic.get_rate_pps() > kMaxCrowdFactor * group.normal_pps;
+         traffic.get_rate_pps() > kMaxCrowdFactor * normal_pps;
 }
 
 // The link has no more clients than before, and the victim's usual ones could be all of them.
@@ -260,12 +262,16 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
       served_pps = link_fraction * figures.answered_pps.value_or(0);
     }
   }
+  // This many failures are no stray outcomes, so the link's answers are not hidden for good.
+  const bool may_get_handshakes =
+      uses_handshakes(traffic, group) ||
+      (traffic.incomplete_count >= kMinHandshakeCount && traffic.complete_count == 0);
   LimitDecision rule{
       .filter = layers.has_signature ? group.filter : group.plain_filter,
       .rate_pps = std::max(allowance_pps + share_pps, served_pps),
       .flood_threshold_pps = get_threshold_pps(allowance_pps),
-      .is_provisional = assumes_clients || (!knows_clients && (uses_handshakes(traffic, group) ||
-                                                               !get_ceiling(traffic, group)))};
+      .is_provisional = assumes_clients ||
+                        (!knows_clients && (may_get_handshakes || !get_ceiling(traffic, group)))};
   if (group.plain_filter.vector != wire::VECTOR_TCP_SYN) return rule;
   if (layers.has_verified_class && !group.forges_verified_sources)
     rule.verified_pps = 2 * client_pps;

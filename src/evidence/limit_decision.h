@@ -17,6 +17,8 @@ inline constexpr double kDefaultToleratedFraction = 0.005;
 inline constexpr double kMinFloodPps = 5;
 // Linux retransmits a SYN in each of the first 4 seconds without an answer.
 inline constexpr double kMaxSynsPerDelayedClient = 5;
+// Two probes measure the same peak over different seconds, and with different sampling errors.
+inline constexpr double kMaxPeakRatio = 1.2;
 
 // One group's traffic on one link.
 struct LinkTraffic {

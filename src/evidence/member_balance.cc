@@ -39,7 +39,7 @@ double sum_sent_pps(const RoundResult& round, Asn asn) {
 }  // namespace
 
 double bound_own_pps(const std::deque<EvidenceWindow::Round>& rounds, const DirectedLink& link,
-                     bool sums_links) {
+                     bool sums_links, double dropped_pps) {
   constexpr size_t kRoundCount = 3;
   const bool is_inbound = link.direction == wire::DIRECTION_IN;
   const bool spans_update =
@@ -56,7 +56,7 @@ double bound_own_pps(const std::deque<EvidenceWindow::Round>& rounds, const Dire
     if (is_inbound) return sent_pps;
     max_received_pps = std::max(max_received_pps, sum_received_pps(*round.result, link.asn));
   }
-  return std::max(0.0, sent_pps - max_received_pps);
+  return std::max(0.0, sent_pps - std::max(0.0, max_received_pps - dropped_pps));
 }
 
 bool may_forward_copies(const std::deque<EvidenceWindow::Round>& rounds, const DirectedLink& link) {

@@ -92,6 +92,10 @@ class SamplePath {
       lossy_asn_ = starts_[0].upstream_asn;
       return {};
     }
+    std::erase_if(starts_, [&](const PathStart& start) {
+      return start.kind != EntryKind::kBoundary &&
+             graph_.get_round().is_unverified_entry(start.match->link);
+    });
     SampleEntries entries;
     std::set<Asn> ingress_members;
     for (const PathStart& start : starts_) {

@@ -108,6 +108,16 @@ class RoundResult {
   bool is_preliminary() const { return is_preliminary_; }
   void set_preliminary(bool is_preliminary) { is_preliminary_ = is_preliminary; }
 
+  // Widens the samples' search window. Call before the query.
+  void raise_path_delay(Duration delay) { samples_.widen_errors({.path_delay = delay}); }
+  // These links get no samples as an entry, because a queue may explain the denials upstream.
+  bool is_unverified_entry(const DirectedLink& link) const {
+    return unverified_entries_.contains(link);
+  }
+  void set_unverified_entries(std::set<DirectedLink> links) {
+    unverified_entries_ = std::move(links);
+  }
+
   // Of the origin's roster. The evidence test grows stricter with it.
   size_t get_roster_member_count() const { return roster_member_count_; }
   void set_roster_member_count(size_t count) { roster_member_count_ = count; }
@@ -138,6 +148,7 @@ class RoundResult {
   Asn origin_;
   TimePoint query_time_ = TimePoint::min();
   bool is_preliminary_ = false;
+  std::set<DirectedLink> unverified_entries_;
   size_t roster_member_count_ = 0;
   WeightedSamples samples_;
   std::vector<uint64_t> input_hashes_;

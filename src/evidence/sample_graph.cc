@@ -23,6 +23,21 @@ UncertainPeers find_uncertain_peers(const RoundResult& round) {
   return peers;
 }
 
+std::set<Asn> list_unprobed_region(const RoundResult& round, Asn asn) {
+  std::set<Asn> members{asn};
+  for (std::vector<Asn> stack{asn}; !stack.empty();) {
+    const Asn receiver = stack.back();
+    stack.pop_back();
+    for (const Asn peer : round.find_member(receiver)->unprobed_peers) {
+      const MemberObservation* sender = round.find_member(peer);
+      if (sender != nullptr && sender->unprobed_peers.contains(receiver) &&
+          members.insert(peer).second)
+        stack.push_back(peer);
+    }
+  }
+  return members;
+}
+
 bool is_above_noise(const LinkObservation* link) {
   constexpr double kMaxNoiseProbability = 1e-4;
   return compute_false_match_bound(link->matched_samples.size(), link->expected_false_matches) <

@@ -20,6 +20,9 @@ using UncertainPeers = std::map<Asn, std::set<Asn>>;
 
 UncertainPeers find_uncertain_peers(const RoundResult& round);
 
+// Returns `asn` and the members from which links without any probe lead to it.
+std::set<Asn> list_unprobed_region(const RoundResult& round, Asn asn);
+
 // Among thousands of links, some match any given sample falsely. Returns true if false matches do
 // not explain the match count of `link` in its round.
 bool is_above_noise(const LinkObservation* link);

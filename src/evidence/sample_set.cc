@@ -3,7 +3,6 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "common/protocol_limits.h"
 #include "packet/packet_identity.h"
 
 namespace bifrost {
@@ -20,10 +19,11 @@ std::vector<Sample> SampleSet::select_new_inputs(std::vector<Sample> candidates)
 void SampleSet::widen_errors(const SampleSet& other) {
   error_before = std::max(error_before, other.error_before);
   error_after = std::max(error_after, other.error_after);
+  path_delay = std::max(path_delay, other.path_delay);
 }
 
 wire::SampleBatch SampleSet::encode_batch(TimePoint reference_time) const {
-  return encode_sample_batch(samples, reference_time, error_before + kMaxPathDelay, error_after);
+  return encode_sample_batch(samples, reference_time, error_before + path_delay, error_after);
 }
 
 void WeightedSamples::add_sample(const Sample& sample, const SampleDetail& detail) {

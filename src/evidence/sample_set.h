@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "common/protocol_limits.h"
 #include "packet/flow_key.h"
 #include "packet/sample_batch.h"
 #include "profile/observed_packet.h"
@@ -16,6 +17,7 @@ struct SampleSet {
   std::vector<Sample> samples;
   Duration error_before{};
   Duration error_after{};
+  Duration path_delay = kMaxPathDelay;  // The longest time from an upstream probe to the sample.
 
   // These require a set that is not empty.
   TimePoint get_oldest_time() const { return std::ranges::min(samples, {}, &Sample::time).time; }
@@ -50,6 +52,9 @@ struct SampleDetail {
   FlowKey quoted_flow = 0;  // For an ICMP error.
 };
 
+// A batch may be sent in two disjoint parts, each of which represents all of its packets.
+enum class Look : uint8_t { kWhole, kFirst, kSecond };
+
 struct WeightedSamples : SampleSet {
   std::vector<SampleDetail> details;  // One per sample.
   // The time in which the victim received the represented packets. Zero if the weights are only
@@ -61,6 +66,7 @@ struct WeightedSamples : SampleSet {
   bool has_quotes = false;        // The source supplies SampleDetail::quoted_flow.
   bool is_partial = false;        // A probe did not answer, so the samples may lack whole entries.
   bool is_second_lookup = false;  // See EvidenceWindow::start_second_lookup().
+  Look look = Look::kWhole;
 
   void add_sample(const Sample& sample, const SampleDetail& detail = {});
   // `pps_per_packet` converts the weight to a rate.

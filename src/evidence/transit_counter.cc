@@ -24,11 +24,18 @@ void TransitCounter::add_round(const EvidenceWindow::Round& round,
     for (const LinkObservation& link : member.links) {
       if (!link.has_transit() || link.matched_samples.empty()) continue;
       std::vector<Counts>& counts = counts_.try_emplace(link.link, groups_.size()).first->second;
+      // Identical packets have several first entries, of which `starts` keeps only the last.
+      const auto ingress = round.attributions.find({link.link, EntryKind::kIngress});
+      const auto enters_on_link = [&](uint32_t sample) {
+        return ingress != round.attributions.end() &&
+               std::ranges::binary_search(ingress->second.samples, sample);
+      };
       for (const uint32_t sample : link.matched_samples) {
         const std::optional<size_t> group_index = group_indexes[sample];
         if (!group_index) continue;
         ++counts[*group_index].matched_count;
-        if (is_transit(starts[sample], link)) ++counts[*group_index].transit_count;
+        if (is_transit(starts[sample], link) && !enters_on_link(sample))
+          ++counts[*group_index].transit_count;
       }
     }
   }

@@ -1,8 +1,10 @@
 // Estimates a rate from few samples. One sample at 1:2,000 is no second of 2,000 packets, so the
 // window grows until it has enough, and a rate below the resolution of 10 s is reported as 0.
+// Samples have the time of their arrival, so those of an exporter's batch are first spread over the
+// interval since its previous batch.
 #pragma once
 
-#include <array>
+#include <vector>
 
 #include "common/protocol_limits.h"
 #include "flow/flow_store.h"
@@ -13,28 +15,25 @@ namespace bifrost {
 // Fewer samples in kEvidenceWindow give no rate.
 inline constexpr uint32_t kMinRateSampleCount = 16;
 
+struct SampledCount {
+  double sample_count = 0;
+  double packet_count = 0;
+  double byte_count = 0;
+};
+
 class SampledRate {
  public:
   // The samples are complete since `start`.
-  SampledRate(TimePoint start, TimePoint now) : start_(start), now_(now) {}
+  SampledRate(TimePoint start, TimePoint now);
 
   void add_sample(const FlowSample& sample);
   // Has no ceiling.
   wire::RateReport build_report() const;
 
  private:
-  struct Count {
-    uint32_t sample_count = 0;
-    double packet_count = 0;
-    double byte_count = 0;
-    double duration_s = 0;
-  };
-
-  Count select_window(size_t age_s) const;
-
   TimePoint start_;
   TimePoint now_;
-  std::array<Count, kRetentionWindow / 1s> seconds_;  // Newest first.
+  std::vector<SampledCount> slots_;  // Newest first.
 };
 
 }  // namespace bifrost

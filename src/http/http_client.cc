@@ -46,18 +46,23 @@ Result<ServerAddress> parse_url(std::string_view url) {
 }
 
 Result<std::unique_ptr<asio::ssl::context>> create_tls_context(
-    const std::filesystem::path& ca_file) try {
+    const HttpClientOptions& options) try {
   auto context = std::make_unique<asio::ssl::context>(asio::ssl::context::tls_client);
   SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
   context->set_verify_mode(asio::ssl::verify_peer);
-  if (ca_file.empty()) {
+  if (options.ca_file.empty()) {
     context->set_default_verify_paths();
   } else {
-    context->load_verify_file(ca_file);
+    context->load_verify_file(options.ca_file);
+  }
+  if (!options.server_certificate_file.empty()) {
+    context->load_verify_file(options.server_certificate_file);
+    X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context->native_handle()),
+                                X509_V_FLAG_PARTIAL_CHAIN);
   }
   return context;
 } catch (const boost::system::system_error& error) {
-  return make_input_error("cannot load the CA file {}: {}", ca_file.string(),
+  return make_input_error("cannot load the CA file {}: {}", options.ca_file.string(),
                           error.code().message());
 }
 
@@ -220,7 +225,7 @@ Result<std::unique_ptr<HttpClient>> HttpClient::create(HttpClientOptions options
   BIFROST_ASSIGN(ServerAddress address, parse_url(options.url));
   std::unique_ptr<asio::ssl::context> tls_context;
   if (address.uses_tls) {
-    BIFROST_ASSIGN(tls_context, create_tls_context(options.ca_file));
+    BIFROST_ASSIGN(tls_context, create_tls_context(options));
   }
   return std::make_unique<BeastClient>(std::move(options), std::move(address.endpoint),
                                        std::move(tls_context));

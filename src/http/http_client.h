@@ -19,6 +19,8 @@ struct HttpClientOptions {
   std::filesystem::path ca_file;  // Trusted for https. Empty: the system's certificates.
   bool ignores_body = false;      // Returns a response as soon as its headers have arrived.
   std::string server_name;        // What the certificate must name. Empty: the host of `url`.
+  // The server's own certificate, which is then trusted in addition, whoever issued it.
+  std::filesystem::path server_certificate_file;
 };
 
 // True if `url` is valid, uses no TLS and names a host other than loopback.

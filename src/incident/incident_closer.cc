@@ -5,6 +5,7 @@
 #include "common/metrics.h"
 #include "common/protocol_limits.h"
 #include "incident/leasing/reported_status.h"
+#include "trace/member_outcome.h"
 
 namespace bifrost {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 constexpr size_t kMaxInFlightCount = 16;
 constexpr Duration kMinCloseRetryDelay = 250ms;
 constexpr Duration kMaxCloseRetryDelay = 2s;
+constexpr Duration kRefusedClosePause = 4s;
 
 }  // namespace
 
@@ -23,9 +25,10 @@ void IncidentCloser::withdraw_leases(const std::string& incident_id, bool is_mer
 
 void IncidentCloser::withdraw_member_leases(const std::string& incident_id, Asn asn,
                                             std::vector<std::string> lease_ids) {
-  enqueue_withdrawal(
-      member_queues_[asn],
-      {.incident_id = incident_id, .targets = {asn}, .lease_ids = std::move(lease_ids)});
+  enqueue_withdrawal(member_queues_[asn], {.incident_id = incident_id,
+                                           .targets = {asn},
+                                           .lease_ids = std::move(lease_ids),
+                                           .is_for_holder = true});
 }
 
 void IncidentCloser::enqueue_withdrawal(Queue& queue, Withdrawal withdrawal) {
@@ -41,11 +44,13 @@ void IncidentCloser::schedule_orders(Queue& queue, Duration delay) {
 
 void IncidentCloser::send_due_orders(Queue& queue) {
   auto& withdrawals = queue.withdrawals;
-  while (!withdrawals.empty() && queue.in_flight_count < kMaxInFlightCount) {
-    if (const Duration delay = withdrawals.begin()->first - loop_.now(); delay > 0s) {
-      return schedule_orders(queue, delay);
-    }
-    send_order(queue, withdrawals.extract(withdrawals.begin()).mapped());
+  const bool is_refused = &queue == &refused_queue_;
+  while (!withdrawals.empty() && queue.in_flight_count < (is_refused ? 1 : kMaxInFlightCount)) {
+    const TimePoint due_time = std::max(withdrawals.begin()->first, queue.resume_time);
+    if (due_time > loop_.now()) return schedule_orders(queue, due_time - loop_.now());
+    const Withdrawal withdrawal = std::move(withdrawals.extract(withdrawals.begin()).mapped());
+    is_refused&& withdrawal.deadline < loop_.now() ? record_unconfirmed_close(withdrawal)
+                                                   : send_order(queue, withdrawal);
   }
 }
 
@@ -59,9 +64,11 @@ void IncidentCloser::send_order(Queue& queue, const Withdrawal& withdrawal) {
   if (withdrawal.lease_ids.empty()) {
     request.mutable_order()->set_close_incident(true);
   } else {
-    request.mutable_order()->set_target_asn(withdrawal.targets.front().value);
     request.mutable_order()->set_nonce(withdrawal.nonce);
   }
+  // An overloaded relay prefers an order with a target.
+  if (withdrawal.is_for_holder)
+    request.mutable_order()->set_target_asn(withdrawal.targets.front().value);
   for (const std::string& id : withdrawal.lease_ids) {
     if (!lacks_nonce) request.mutable_order()->add_withdrawn_lease_ids(id);
   }
@@ -86,11 +93,20 @@ void IncidentCloser::send_order(Queue& queue, const Withdrawal& withdrawal) {
   const auto on_done = [this, retry, lacks_nonce,
                         &queue](const std::vector<MemberFailure>& failures) {
     --queue.in_flight_count;
-    for (const MemberFailure& failure : failures) retry->targets.push_back(failure.asn);
+    Withdrawal refused = *retry;
+    refused.targets.clear();
+    for (const MemberFailure& failure : failures) {
+      const bool is_overloaded = shows_overload(failure) && !retry->is_for_holder;
+      (is_overloaded ? refused : *retry).targets.push_back(failure.asn);
+    }
+    if (!refused.targets.empty()) {
+      if (&queue == &refused_queue_) queue.resume_time = loop_.now() + kRefusedClosePause;
+      schedule_retry(refused_queue_, std::move(refused));
+    }
     if (lacks_nonce && !retry->nonce.empty() && !retry->targets.empty()) {
       queue.withdrawals.emplace(loop_.now(), std::move(*retry));
     } else if (!retry->targets.empty()) {
-      schedule_retry(&queue == &primary_queue_ ? background_queue_ : queue, std::move(*retry));
+      schedule_retry(retry->is_for_holder ? queue : background_queue_, std::move(*retry));
     }
     send_due_orders(queue);
   };
@@ -99,16 +115,17 @@ void IncidentCloser::send_order(Queue& queue, const Withdrawal& withdrawal) {
                           on_answer, on_done);
 }
 
+void IncidentCloser::record_unconfirmed_close(const Withdrawal& withdrawal) {
+  static auto& counter = get_counter("incident_unconfirmed_closes_total",
+                                     "Closed incidents that some member never confirmed.");
+  counter.Increment();
+  spdlog::warn("incident {}: {} members never confirmed the close; their leases have expired",
+               withdrawal.incident_id, withdrawal.targets.size());
+}
+
 void IncidentCloser::schedule_retry(Queue& queue, Withdrawal withdrawal) {
   const TimePoint due_time = loop_.now() + withdrawal.retry_delay;
-  if (due_time > withdrawal.deadline) {
-    static auto& counter = get_counter("incident_unconfirmed_closes_total",
-                                       "Closed incidents that some member never confirmed.");
-    counter.Increment();
-    spdlog::warn("incident {}: {} members never confirmed the close; their leases have expired",
-                 withdrawal.incident_id, withdrawal.targets.size());
-    return;
-  }
+  if (due_time > withdrawal.deadline) return record_unconfirmed_close(withdrawal);
   withdrawal.retry_delay = std::min(2 * withdrawal.retry_delay, kMaxCloseRetryDelay);
   queue.withdrawals.emplace(due_time, std::move(withdrawal));
   schedule_orders(queue, 0s);

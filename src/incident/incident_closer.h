@@ -39,13 +39,15 @@ class IncidentCloser {
     Duration retry_delay;
     std::optional<TimedFilter> operator_close;
     std::vector<std::string> lease_ids;
-    std::string nonce;  // For `lease_ids`, from the member's latest answer.
+    std::string nonce;           // For `lease_ids`, from the member's latest answer.
+    bool is_for_holder = false;  // From withdraw_member_leases().
   };
 
   // Sends its orders in the order of their due times, a few at a time.
   struct Queue {
     std::multimap<TimePoint, Withdrawal> withdrawals;  // By due time.
     size_t in_flight_count = 0;
+    TimePoint resume_time = TimePoint::min();
     Timer timer;
   };
 
@@ -54,12 +56,16 @@ class IncidentCloser {
   void send_due_orders(Queue& queue);
   void send_order(Queue& queue, const Withdrawal& withdrawal);
   void schedule_retry(Queue& queue, Withdrawal withdrawal);
+  static void record_unconfirmed_close(const Withdrawal& withdrawal);
 
   EventLoop& loop_;
   Requester& requester_;
   WithdrawalHandler on_withdrawn_;
   Queue primary_queue_;
   Queue background_queue_;  // Merged records, and the retries of `primary_queue_`.
+  // For the members that a lack of CPU time kept an order from. It sends one at a time, and pauses
+  // after each further refusal.
+  Queue refused_queue_;
   std::map<Asn, Queue> member_queues_;
 };
 

@@ -12,6 +12,7 @@
 #include "incident/sampling/link_sample_request.h"
 #include "incident/sampling/profile_merge.h"
 #include "incident/scheduling/counted_filters.h"
+#include "incident/scheduling/sequential_looks.h"
 #include "incident/scheduling/settings_change.h"
 #include "roster/prefix_lists.h"
 
@@ -53,13 +54,17 @@ IncidentDriver::IncidentDriver(const DriverEnvironment& environment, IncidentSet
   schedule_step(loop_.now());
 }
 
+void IncidentDriver::inherit_leases(const wire::IncidentFindings& findings, TimePoint report_time) {
+  for (const auto& lease : findings.limits()) lease_controller_.inherit_lease(lease, report_time);
+}
+
 void IncidentDriver::inherit_findings(const wire::IncidentFindings& findings,
                                       std::vector<UnreachedMember> unreached,
                                       TimePoint report_time) {
   record_.inherit_findings(findings);
   flow_record_.inherit_findings(findings);
   scheduler_.record_plan(record_.has_named_entry(), true);
-  for (const auto& lease : findings.limits()) lease_controller_.inherit_lease(lease, report_time);
+  inherit_leases(findings, report_time);
   redirects_.inherit_findings(findings, report_time);
   reflections_.inherit_findings(findings, report_time);
   rounds_.inherit_state(findings, std::move(unreached));
@@ -123,7 +128,8 @@ void IncidentDriver::run_step() {
   const TimePoint status_round_time = get_status_round_time();
   TimePoint round_time = std::max(
       {scheduler_.get_earliest_round_time(), sampling_deadline_, scheduler_.get_due_time(stream)});
-  if (now >= round_time && yields_to_first_rounds(stream)) round_time = now + kPollInterval;
+  if (now >= round_time && (yields_to_first_rounds(stream) || !rounds_.admit_round()))
+    round_time = now + kPollInterval;
 
   is_awaiting_reply_ = true;
   if (now >= round_time) {
@@ -140,8 +146,8 @@ Duration IncidentDriver::get_poll_interval() const {
 }
 
 bool IncidentDriver::yields_to_first_rounds(const SampleStream& stream) {
-  if (!record_.has_named_entry() || stream.unsent_samples || scheduler_.has_priority(stream) ||
-      !callbacks_.has_pending_first_round()) {
+  if (!record_.has_named_entry() || stream.unsent_samples || stream.is_second_look_due ||
+      scheduler_.has_priority(stream) || !callbacks_.has_pending_first_round()) {
     yield_time_.reset();
     return false;
   }
@@ -162,6 +168,7 @@ void IncidentDriver::advance_stream(SampleStream& stream) {
         std::bind_front(&IncidentDriver::handle_round_outcome, this, std::ref(stream)));
     return record_round_start(stream);
   }
+  if (std::exchange(stream.is_second_look_due, false)) return start_second_look(stream);
   if (const auto samples = std::exchange(stream.unsent_samples, std::nullopt)) {
     return start_round(stream, *samples);
   }
@@ -233,6 +240,8 @@ void IncidentDriver::handle_measurement(SampleStream* stream, Measurement measur
 
 void IncidentDriver::update_profile(VictimProfile profile, bool is_complete) {
   NormalTraffic& normal = profile.normal;
+  // An incomplete measurement may lack the only probe that sees the answers.
+  normal.are_answers_visible |= had_visible_answers_ && !is_complete;
   // Until the first answer, SYNs that the profile lacks pass for a signature.
   if (normal.are_answers_visible && !profile_.normal.are_answers_visible) signatures_.clear();
   normal = merge_normal_traffic(std::move(profile_.normal), std::move(normal), is_complete);
@@ -271,7 +280,7 @@ void IncidentDriver::collect_samples(SampleStream& stream, WeightedSamples sampl
 }
 
 void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& batch) {
-  const WeightedSamples samples = limit_repeats(batch, kMaxRepeatsPerRound);
+  WeightedSamples samples = limit_repeats(batch, kMaxRepeatsPerRound);
   TrafficFilter filter = settings_.filter;
   filter.pattern.excluded_sources = settings_.exempt_sources;
   const auto limited =
@@ -322,9 +331,34 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
   if (samples.duration == 0s && scheduler_.has_requested_profile() &&
       (has_reachable_probe_ || scheduler_.get_measurement_time() > loop_.now() - kEvidenceWindow))
     stream.adopt_rate_tests(streams_.own, victim_.is_complete);
-  RoundRequest request = build_request(scheduler_.has_priority(stream));
+  // The other rounds seek only what earlier ones have left. A prefix needs samples of each host.
+  const Prefix& destination = settings_.filter.destination;
+  if ((&stream == &streams_.history ||
+       (&stream == &streams_.own && rounds_.get_round_count() == 0)) &&
+      destination.length == destination.address.get_bit_count() &&
+      samples.samples.size() == batch.samples.size()) {
+    stream.second_look = split_looks(samples, stream.groups);
+  }
+  send_samples(stream, samples, group_rates, scheduler_.has_priority(stream));
+}
+
+void IncidentDriver::start_second_look(SampleStream& stream) {
+  static auto& counter = get_counter("incident_second_looks_total",
+                                     "Rounds of the samples that a first look had left out.");
+  counter.Increment();
+  const WeightedSamples samples = *std::exchange(stream.second_look, std::nullopt);
+  log_groups(settings_, stream, samples, true, loop_.now());
+  const auto limited =
+      list_limited_traffic(settings_, leases_, counts_, streams_.own.groups, loop_.now());
+  send_samples(stream, samples, measure_group_rates(stream.groups, samples, limited),
+               &stream == &streams_.own || scheduler_.has_priority(stream));
+}
+
+void IncidentDriver::send_samples(SampleStream& stream, const WeightedSamples& samples,
+                                  std::span<const TrafficRate> group_rates, bool has_priority) {
+  RoundRequest request = build_request(has_priority);
   // A known reentry would pass for an ingress again until its upstream members have answered.
-  if (&stream == &streams_.own && scheduler_.has_priority(stream) &&
+  if (&stream == &streams_.own && has_priority &&
       std::ranges::none_of(stream.found.entries, &ConfirmedEntry::has_reentries) &&
       scheduler_.get_hiding_links().empty()) {
     request.preliminary_outcomes =
@@ -389,6 +423,23 @@ void IncidentDriver::record_round_start(SampleStream& stream) {
   if (!is_impaired_) callbacks_.on_findings();
 }
 
+// The entries of a round whose window was too short lack the delayed packets, so its samples are
+// sent again, unless newer ones have been. Returns true for the outcomes of such a round.
+bool IncidentDriver::supersede_round(SampleStream& stream, const RoundOutcome& outcome) {
+  if (outcome.result == superseded_round_.lock()) return true;
+  if (!outcome.has_short_window || outcome.is_preliminary ||
+      outcome.result->get_samples().path_delay >= kMaxQueuedPathDelay ||
+      (outcome.is_update && (stream.unsent_samples || stream.window.get_rounds().empty() ||
+                             stream.window.get_rounds().back().result != outcome.result))) {
+    return false;
+  }
+  stream.window.remove_round(outcome.result);
+  superseded_round_ = outcome.result;
+  stream.unsent_samples = outcome.result->get_samples();
+  resume_steps();
+  return true;
+}
+
 void IncidentDriver::handle_round_outcome(SampleStream& stream, const RoundOutcome& outcome) {
   record_reports(outcome);
   lease_controller_.set_min_order_timeout(rounds_.get_pacer().get_min_timeout());
@@ -397,6 +448,7 @@ void IncidentDriver::handle_round_outcome(SampleStream& stream, const RoundOutco
                                         : !rounds_.get_pacer().is_congested() &&
                                               ((has_probes_ && !has_reachable_probe_) ||
                                                !rounds_.has_reached_majority());
+  if (supersede_round(stream, outcome)) return;
   if (outcome.result->get_sample_count() > 0 && !outcome.reports.empty()) {
     stream.window.add_round(outcome.result);
   }
@@ -414,6 +466,10 @@ void IncidentDriver::handle_round_outcome(SampleStream& stream, const RoundOutco
                         .has_new_name = has_new_name,
                         .is_fully_sampled = victim_.is_complete});
   callbacks_.on_findings();
+  if (stream.second_look && needs_second_look(stream, *outcome.result, leases_)) {
+    stream.is_second_look_due = true;
+    resume_steps();
+  }
   if (outcome.is_update || outcome.is_preliminary) return;
   resume_steps();
   if (rounds_.get_round_count() == 1 && outcome.query_time == outcome.start_time) {

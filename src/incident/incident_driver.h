@@ -40,11 +40,18 @@ class IncidentDriver {
   // Continues from the previous driver's last report. Call before the driver starts.
   void inherit_findings(const wire::IncidentFindings& findings,
                         std::vector<UnreachedMember> unreached, TimePoint report_time);
+  // Also for the report of a second driver, which may know when each lease's flood was last seen.
+  void inherit_leases(const wire::IncidentFindings& findings, TimePoint report_time);
   void inherit_nonces(const MemberNonces& nonces, TimePoint arrival_time) {
     lease_controller_.inherit_nonces(nonces, arrival_time);
   }
   MemberNonces list_nonces() const { return lease_controller_.list_nonces(); }
   void inherit_profile(NormalTraffic normal) { profile_.normal = std::move(normal); }
+  // An earlier driver has seen the victim's answers, perhaps at a probe that is unreachable now.
+  void inherit_answer_visibility() { had_visible_answers_ = true; }
+  void recall_reflections(const Reflections& stored) {
+    reflections_.recall_entries(stored, profile_.normal);
+  }
   // The destination must stay the same. The id changes after a merge.
   void update_settings(IncidentSettings settings);
   void set_callbacks(DriverCallbacks callbacks) { callbacks_ = std::move(callbacks); }
@@ -85,6 +92,9 @@ class IncidentDriver {
   void collect_samples(SampleStream& stream, WeightedSamples samples);
 
   void start_round(SampleStream& stream, const WeightedSamples& batch);
+  void start_second_look(SampleStream& stream);
+  void send_samples(SampleStream& stream, const WeightedSamples& samples,
+                    std::span<const TrafficRate> group_rates, bool has_priority);
   bool resume_round();
   void update_subscriptions();
   TimePoint get_status_round_time() const;
@@ -94,6 +104,7 @@ class IncidentDriver {
   bool may_send_limit_request() const;
   void record_round_start(SampleStream& stream);
 
+  bool supersede_round(SampleStream& stream, const RoundOutcome& outcome);
   void handle_round_outcome(SampleStream& stream, const RoundOutcome& outcome);
   // Runs reconcile_limits() soon, and once for all calls until then.
   void schedule_plan();
@@ -146,6 +157,7 @@ class IncidentDriver {
   RoundScheduler scheduler_{environment_, observations_, monitor_, rounds_, offered_samples_};
   SignatureMemory signatures_{observations_, start_time_};
   SampleStream* latest_stream_ = &streams_.own;
+  std::weak_ptr<const RoundResult> superseded_round_;  // Its search window was too short.
   TimePoint link_sample_time_ = start_time_;
   TimePoint sampling_end_time_ = start_time_;  // For the first round.
   TimePoint next_poll_time_;
@@ -159,6 +171,7 @@ class IncidentDriver {
 
   bool has_probes_ = false;
   bool has_reachable_probe_ = false;
+  bool had_visible_answers_ = false;  // For an earlier driver.
   std::optional<bool> is_impaired_;
   TimePoint verdict_time_ = TimePoint::min();  // Like `flood_time_`, but also without a limit.
   TimePoint flood_time_ = TimePoint::min();

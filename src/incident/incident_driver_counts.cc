@@ -3,6 +3,13 @@
 #include "trace/count_subscription.h"
 
 namespace bifrost {
+namespace {
+
+bool is_busy(const UnreachedMember& member) {
+  return member.failure && member.failure->reason == wire::FAILURE_REASON_BUSY;
+}
+
+}  // namespace
 
 void IncidentDriver::update_subscriptions() {
   std::set<Asn> members = scheduler_.get_status_members();
@@ -11,10 +18,10 @@ void IncidentDriver::update_subscriptions() {
                               environment_.roster.get()->get_version());
 }
 
-// Only a query shows that an unreached member has recovered.
+// Only a query shows that an unreached member has recovered. A busy one has no outage.
 TimePoint IncidentDriver::get_status_round_time() const {
   const TimePoint earliest_time = scheduler_.get_status_round_time();
-  if (!rounds_.get_unreached().empty()) return earliest_time;
+  if (!std::ranges::all_of(rounds_.get_unreached(), is_busy)) return earliest_time;
   TimePoint poll_time = TimePoint::max();
   for (const Asn asn : scheduler_.get_status_members())
     poll_time = std::min(poll_time, subscriptions_.get_poll_time(asn));

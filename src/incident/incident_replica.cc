@@ -27,6 +27,8 @@ constexpr Duration kTakeoverStagger = 1s;
 constexpr Duration kDriverPingInterval = 20ms;
 // A driver's loop is busy for about 10 ms per alert.
 constexpr Duration kDriverPingMargin = 70ms;
+// After the first round, a needless takeover discards a search for a reflection's requests.
+constexpr Duration kSearchPingMargin = 200ms;
 constexpr size_t kMaxForwardedSampleCount = 8192;
 // Earlier points are thinned.
 constexpr size_t kRecentRatePointCount = 900;
@@ -39,6 +41,13 @@ constexpr Duration kFailedTakeoverBackoff = 60s;
 // A needless takeover repeats a round, whose cost grows with the alliance. So do these thresholds.
 constexpr Duration kPingMarginPerMember = 300us;
 constexpr Duration kSlowSchedulingDelayPerMember = 1ms;
+
+// True until a reflection's first search has ended, and its orders have been answered.
+bool awaits_request_limits(const wire::IncidentFindings& findings) {
+  return std::ranges::count(findings.reflections(), 0, &wire::Reflection::round_count) > 0 ||
+         std::ranges::any_of(findings.request_limits(),
+                             [](const auto& limit) { return limit.status().lease_id().empty(); });
+}
 
 // Without a ceiling, only a fall of the rate shows that an alerted flood has ended.
 bool may_have_flood(const wire::IncidentFindings& findings, double peak_pps) {
@@ -94,7 +103,8 @@ void IncidentReplica::update_role(IncidentSettings settings, bool takes_preceden
     driver_->update_settings(std::move(settings));
   } else if (takes_precedence || is_takeover_due()) {
     start_driving(std::move(settings));
-  } else if (!has_completed_round_ && now - creation_time_ < kFirstReportTimeout &&
+  } else if ((!has_completed_round_ || awaits_request_limits(report_.findings())) &&
+             now - creation_time_ < kFirstReportTimeout &&
              (has_healthy_remote_driver() || !expected_driver_name_.empty()) &&
              !has_sent_costly_round()) {
     ping_driver(std::move(settings));
@@ -112,14 +122,15 @@ void IncidentReplica::ping_driver(IncidentSettings settings) {
   const std::string name = has_known_driver() ? driver_name_ : expected_driver_name_;
   replicas_.send_ping(name);
   const TimePoint due_time = get_next_multiple(loop_.now(), kDriverPingInterval);
-  ping_timer_ = loop_.schedule(due_time - loop_.now(), [this, name, due_time,
-                                                        settings = std::move(settings)] {
-    // After a stall of this process, the reply may be waiting in its socket.
-    has_driver_missed_ping_ =
-        loop_.now() - due_time < kDriverPingInterval && !has_sent_costly_round() &&
-        replicas_.has_missed_ping(name, scale_threshold(kDriverPingMargin, kPingMarginPerMember));
-    update_role(settings, has_driver_missed_ping_ && !expected_driver_name_.empty());
-  });
+  ping_timer_ = loop_.schedule(
+      due_time - loop_.now(), [this, name, due_time, settings = std::move(settings)] {
+        const Duration margin = has_completed_round_ ? kSearchPingMargin : kDriverPingMargin;
+        // After a stall of this process, the reply may be waiting in its socket.
+        has_driver_missed_ping_ =
+            loop_.now() - due_time < kDriverPingInterval && !has_sent_costly_round() &&
+            replicas_.has_missed_ping(name, scale_threshold(margin, kPingMarginPerMember));
+        update_role(settings, has_driver_missed_ping_ && !expected_driver_name_.empty());
+      });
 }
 
 bool IncidentReplica::has_recent_report() const {
@@ -205,7 +216,14 @@ void IncidentReplica::start_driving(IncidentSettings settings) {
                             report_time_);
   driver_->inherit_nonces(report_.nonces(), report_time_);
   if (auto normal = decode_held_profile(profile_)) driver_->inherit_profile(std::move(*normal));
+  if (had_visible_answers_) driver_->inherit_answer_visibility();
+  driver_->recall_reflections(stored_reflections_);
   send_report();
+}
+
+void IncidentReplica::set_stored_reflections(const Reflections& stored) {
+  stored_reflections_ = stored;
+  if (driver_) driver_->recall_reflections(stored);
 }
 
 void IncidentReplica::stop_driving() {
@@ -228,9 +246,14 @@ void IncidentReplica::handle_report(const std::string& sender, wire::DriverRepor
                               replicas_.precedes_local(sender, id_)));
     const bool steps_down = report.has_completed_round() && !report.is_impaired() &&
                             replicas_.is_responsive(sender) && is_sender_preferred;
-    if (!steps_down) return;
+    if (!steps_down) {
+      if (!report.is_impaired()) driver_->inherit_leases(report.findings(), loop_.now());
+      return;
+    }
     spdlog::info("incident {}: replica {} continues as the driver", id_, sender);
     if (has_replaced_slow_driver_) replicas_.record_failed_takeover(loop_.now());
+    // After a partition, the sender may have had no report of this driver's leases.
+    if (!report_.is_impaired() && !report_.findings().limits().empty()) send_report();
     stop_driving();
   }
   if (report.is_impaired() && sender != driver_name_ && has_healthy_remote_driver()) return;
@@ -346,6 +369,7 @@ void IncidentReplica::store_report(std::string driver_name, wire::DriverReport r
   has_driver_missed_ping_ = false;
   expected_driver_name_.clear();
   has_completed_round_ |= report_.has_completed_round();
+  had_visible_answers_ |= report_.findings().has_handshakes_per_s();
   report_time_ = loop_.now();
   if (!report_.findings().vectors().empty()) vectors_ = report_.findings().vectors();
   record_activity();

@@ -31,6 +31,8 @@ class IncidentReplica {
   }
   // Continues the work under `id`, into which the incident was merged.
   void change_incident(std::string id, DriverCallbacks callbacks);
+  // `stored` are the reflections in the incident's snapshots.
+  void set_stored_reflections(const Reflections& stored);
   // Keeps the last findings for display.
   void stop_driving();
 
@@ -109,10 +111,12 @@ class IncidentReplica {
 
   std::string driver_name_;           // The author of `report_`.
   std::string expected_driver_name_;  // Until the first report.
-  wire::HeldProfile profile_;         // The latest that a driver reported.
+  Reflections stored_reflections_;
+  wire::HeldProfile profile_;  // The latest that a driver reported.
   TimePoint next_profile_time_ = TimePoint::min();
   wire::DriverReport report_;
   bool has_completed_round_ = false;
+  bool had_visible_answers_ = false;  // Some report had the victim's handshake rate.
   bool has_unshared_opening_ = false;
   TimePoint report_time_;
   TimePoint steady_time_ = TimePoint::min();  // Of the latest rate update.

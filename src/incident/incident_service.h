@@ -68,6 +68,9 @@ class IncidentService {
   IncidentView build_view(const IncidentRecord& record, bool includes_history) const;
   // See view_builder.h.
   bool is_closing(const IncidentRecord& record) const;
+  bool awaits_findings(const IncidentRecord& record) const {
+    return supervisor_.awaits_findings(record);
+  }
   // kNotFound, or kUnavailable if the history is not current.
   tl::unexpected<Error> make_unknown_incident_error(const std::string& id) const {
     return store_.make_unknown_incident_error(id);

@@ -110,7 +110,14 @@ void IncidentStore::apply_change(Change change, EventLog::AppendCallback on_logg
     copy.set_value(std::move(write.value).value_or(""));
   }
   catalog_.apply_event(change.event);
-  log_.append_with_retry(std::move(change.event), std::move(on_logged));
+  latest_append_ = std::make_shared<PendingAppend>();
+  log_.append_with_retry(
+      std::move(change.event),
+      [append = latest_append_, on_logged = std::move(on_logged)](const Result<int>& copy_count) {
+        append->is_finished = true;
+        if (on_logged) on_logged(copy_count);
+        if (append->on_confirmed) append->on_confirmed(copy_count);
+      });
 }
 
 void IncidentStore::apply_system_change(wire::IncidentEvent change) {
@@ -128,6 +135,14 @@ void IncidentStore::append_snapshot(wire::IncidentEvent snapshot) {
 void IncidentStore::delete_target_register(const std::string& key) {
   if (const TargetEntry* entry = catalog_.get_target_table().find_entry(key))
     delete_register(registers_, std::string(key), entry->version);
+}
+
+// A flush awaits every writer's events, and a replica never gets those behind an unreadable archive
+// file. Only a repeated change needs that, because any writer may have its event.
+void IncidentStore::count_copies(EventLog::AppendCallback on_done) {
+  const std::shared_ptr<PendingAppend> append = std::exchange(latest_append_, nullptr);
+  if (!append || append->is_finished) return log_.flush(std::move(on_done));
+  append->on_confirmed = std::move(on_done);
 }
 
 void IncidentStore::confirm_changes(std::function<void(Result<Durability>)> on_done,
@@ -154,7 +169,7 @@ void IncidentStore::confirm_changes(std::function<void(Result<Durability>)> on_d
   const auto finish = [replies] {
     if (replies->copy_count && replies->outcome) replies->report_durability();
   };
-  log_.flush([replies, finish](Result<int> copy_count) {
+  count_copies([replies, finish](Result<int> copy_count) {
     replies->copy_count = std::move(copy_count);
     finish();
   });

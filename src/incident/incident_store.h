@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 
 #include "catalog/audit_restorer.h"
 #include "catalog/event_importer.h"
@@ -12,7 +13,7 @@
 namespace bifrost {
 
 struct Durability {
-  int copy_count = 0;  // Replicas whose event log has the change and all earlier ones.
+  int copy_count = 0;  // Replicas whose event log has the change and its writer's earlier ones.
   WriteOutcome outcome;
 };
 
@@ -69,6 +70,12 @@ class IncidentStore {
   void delete_old_registers();
 
  private:
+  struct PendingAppend {
+    bool is_finished = false;
+    EventLog::AppendCallback on_confirmed;
+  };
+
+  void count_copies(EventLog::AppendCallback on_done);
   wire::Event make_event(wire::IncidentEvent change, const std::string& actor) const;
   void expect_event(const wire::Register& change);
   void delete_old_target_registers();
@@ -80,6 +87,7 @@ class IncidentStore {
   IncidentCatalog catalog_;
   EventImporter importer_{registers_, catalog_};
   AuditRestorer restorer_{loop_, registers_, log_, catalog_, handlers_.restores_audit_records};
+  std::shared_ptr<PendingAppend> latest_append_;  // Null once a confirmation has used it.
   bool is_importing_ = false;
   bool is_writing_ = false;
   size_t next_pruning_size_ = 0;  // Of the target table.

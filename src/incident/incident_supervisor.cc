@@ -284,6 +284,17 @@ std::optional<Duration> IncidentSupervisor::find_idle_duration(
   return loop_.now() - std::max(activity_time, creation_time_);
 }
 
+bool IncidentSupervisor::awaits_findings(const IncidentRecord& primary) const {
+  constexpr Duration kFirstFindingsTimeout = 10s;  // Covers a takeover and its first round.
+  const Duration uptime = loop_.now() - creation_time_;
+  if (primary.closure || uptime > kFirstFindingsTimeout ||
+      primary.opened_at > loop_.wall_now() - uptime) {
+    return false;
+  }
+  const IncidentReplica* replica = find_replica(primary.id);
+  return replica == nullptr || !replica->has_completed_round();
+}
+
 void IncidentSupervisor::fill_view(const IncidentRecord& primary, IncidentView& view,
                                    bool includes_history) const {
   const std::vector<const IncidentRecord*> records = catalog_.get_records(primary);
@@ -309,6 +320,13 @@ void IncidentSupervisor::fill_view(const IncidentRecord& primary, IncidentView& 
     part.is_current = catalog_.find_target(record->id) == record;
   }
   merge_target_views(parts, is_target, view);
+  view.awaits_findings = awaits_findings(primary);
+  if (!view.awaits_findings) return;
+  const IncidentSettings settings = settings_builder_.build_settings(primary);
+  view.findings.set_requester_mode(settings.mode);
+  view.findings.set_verdict_policy(settings.verdict_policy);
+  view.findings.set_is_offered_unknown(true);
+  view.findings.set_is_delivered_unknown(true);
 }
 
 IncidentReplica& IncidentSupervisor::get_replica(const std::string& id) {

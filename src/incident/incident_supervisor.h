@@ -57,6 +57,9 @@ class IncidentSupervisor {
   // Returns for how long no record of `primary` has had an alert, a flood or a limit. Absent if a
   // target has no healthy driver, or if another replica drives the first one and so decides.
   std::optional<Duration> find_idle_duration(const IncidentRecord& primary) const;
+  // True if the open `primary` predates this process, which has just started and has not yet had a
+  // driver's findings.
+  bool awaits_findings(const IncidentRecord& primary) const;
   // Adds the findings of all records of `primary` to its stored `view`.
   void fill_view(const IncidentRecord& primary, IncidentView& view, bool includes_history) const;
   IncidentReplica& get_replica(const std::string& id);

@@ -44,6 +44,7 @@ IncidentView build_incident_view(const IncidentStore& store, const IncidentSuper
   view.capacity = prefix.capacity;
   view.link_capacity = prefix.link_capacity;
   view.exempt_sources = std::move(prefix.exempt_sources);
+  if (prefix.scrubber) view.scrubber_link = prefix.scrubber->link;
   const std::optional<PacketRate> rate = primary.closure
                                              ? primary.closure->value.tolerated_rate
                                              : catalog.get_tolerated_rates(primary).rate;

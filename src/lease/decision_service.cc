@@ -486,10 +486,6 @@ wire::Event make_lease_event(wire::LeaseAction action, const std::vector<wire::L
   return event;
 }
 
-int64_t get_record_unix_ms(const wire::Event& event) {
-  return event.has_original_unix_ms() ? event.original_unix_ms() : event.unix_ms();
-}
-
 std::string get_action_name(wire::LeaseAction action) {
   const std::string& name = wire::LeaseAction_Name(action);
   return name.empty() ? "unknown"

@@ -12,6 +12,7 @@
 
 #include "common/event_log.h"
 #include "common/event_loop.h"
+#include "common/record_time.h"
 #include "lease/decision_log.h"
 #include "lease/decision_registers.h"
 #include "lease/decision_table.h"
@@ -121,8 +122,6 @@ class DecisionService {
 void set_final_state(std::vector<wire::LeaseStatus>& leases, LeaseVerdict verdict);
 wire::Event make_lease_event(wire::LeaseAction action, const std::vector<wire::LeaseStatus>& leases,
                              const std::string& actor);
-// Returns the time of what `event` records, which for a copy of a decision precedes its unix_ms.
-int64_t get_record_unix_ms(const wire::Event& event);
 // "accepted", "revoked_all" and so on.
 std::string get_action_name(wire::LeaseAction action);
 

@@ -85,6 +85,13 @@ std::optional<wire::LeaseStatus> check_limit(const Lease& lease, const Roster& r
   const Prefix& owned_prefix = get_owned_prefix(lease.match.filter);
   if (is_source_keyed(lease.match.filter) ? !roster.owns_source(lease.requester, owned_prefix)
                                           : !roster.may_protect(lease.requester, owned_prefix)) {
+    if (roster.may_lack_prefixes(lease.requester)) {
+      return make_refusal(
+          lease, wire::REFUSAL_UNAVAILABLE,
+          fmt::format("the manager is still fetching the published prefixes, and does not know "
+                      "whether {} may protect {}",
+                      lease.requester, owned_prefix));
+    }
     return make_refusal(
         lease, wire::REFUSAL_FORBIDDEN,
         fmt::format("the roster does not let {} protect {}", lease.requester, owned_prefix));

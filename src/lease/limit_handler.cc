@@ -89,7 +89,9 @@ void LimitHandler::handle_limit(const IncomingRequest& request, const wire::Limi
     return grant_lease(confirmed, std::move(command), on_done);
   }
   const bool is_redirect = lease->placement == wire::PLACEMENT_REDIRECT;
-  if (limit.evidence().ages_ms().empty() || is_renewal || is_redirect) {
+  const auto link = std::ranges::find(links_, lease->match.link, &Link::id);
+  const bool needs_samples = link == links_.end() || !link->is_sampled;
+  if ((needs_samples && limit.evidence().ages_ms().empty()) || is_renewal || is_redirect) {
     command.mutable_grant()->set_has_evidence(is_redirect);
     return grant_lease(*lease, std::move(command), on_done);
   }

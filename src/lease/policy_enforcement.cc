@@ -62,6 +62,7 @@ void apply_policy(EnforcerPool& enforcers, const Roster& roster, const std::vect
       if (!lease) continue;
       const RequesterPolicy& requester = policy.get_requester_policy(lease->requester);
       if (const auto refusal = check_limit(*lease, roster, links, policy)) {
+        if (refusal->refusal() == wire::REFUSAL_UNAVAILABLE) continue;
         send_termination(enforcers, enforcer.name, *lease, refusal->detail());
       } else if (enforcers.find_enforcer("", lease->match.link.value) != enforcer.name &&
                  terminate_moved_lease(enforcers, *lease)) {

@@ -245,8 +245,10 @@ void CountPublisher::send_report(const SubscriberKey& key, const std::vector<uin
     local_ids.emplace(entries[index].subscription_id(), ids[index]);
     *report.add_entries() = std::move(entries[index]);
   }
+  const bool is_routine =
+      std::ranges::all_of(report.entries(), &wire::CountReport::Entry::is_periodic);
   wire::Request request;
-  request.set_priority(wire::PRIORITY_ORDER);
+  request.set_priority(is_routine ? wire::PRIORITY_LATER_ROUND : wire::PRIORITY_ORDER);
   request.mutable_order()->set_target_asn(key.first.value);
   request.mutable_order()->set_count_report(report.SerializeAsString());
   requester_.send_request(

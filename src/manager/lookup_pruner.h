@@ -25,6 +25,9 @@ class LookupPruner {
                    Callback on_done);
   // Returns the cached summaries, or null while the probe is down.
   const DestinationIndex* get_current_index();
+  std::vector<CoverageGap> list_gaps(const QueryScope& scope) const {
+    return index_.list_gaps(scope);
+  }
   TimePoint get_summary_end() const { return index_.get_covered_end(); }
 
  private:

@@ -94,6 +94,25 @@ void add_link_result(const IncomingRequest& request, const Link& link,
   if (request.on_link_result) request.on_link_result(result);
 }
 
+// The origin derives from the gaps which of its samples are unknown.
+wire::LookupResponse make_gap_response(std::span<const CoverageGap> gaps,
+                                       const TimeEstimate& reference) {
+  wire::DirectionResult result;
+  for (const CoverageGap& gap : gaps) {
+    wire::Gap& message = *result.add_gaps();
+    message.set_reason(gap.reason);
+    message.set_start_age_ms(to_milliseconds(reference.time + reference.error - gap.start) + 1);
+    message.set_end_age_ms(to_milliseconds(reference.time - reference.error - gap.end) - 1);
+    message.set_lost_fraction(gap.lost_fraction);
+  }
+  wire::LookupResponse response;
+  for (const Direction direction : kDirections) {
+    result.set_direction(direction);
+    if (!gaps.empty()) *response.add_results() = result;
+  }
+  return response;
+}
+
 // A partial list of the links to a peer would hide the others, so it is omitted.
 std::vector<wire::ParallelLink> list_parallel_links(const std::vector<Link>& links) {
   std::map<Asn, std::vector<const Link*>> links_by_peer;
@@ -133,6 +152,7 @@ struct QueryResponder::PendingQuery {
   std::vector<const Link*> pending_links;     // Empty once the query is answered.
   std::vector<const Link*> lookup_links;      // Those of them whose lookup is about to be sent.
   std::optional<wire::LookupRequest> lookup;  // Built for the first probe that needs it.
+  std::shared_ptr<const QueryScope> scope;    // Null if no summary can exclude the query.
   size_t failed_link_count = 0;
   std::map<ErrorCode, wire::LookupResponse> unknown_responses;
   Timer timer;
@@ -182,8 +202,10 @@ void QueryResponder::count_links(const IncomingRequest& request, const CountScop
   const Duration overload_allowance =
       message.has_watch() ? compute_overload_allowance(loop_.get_scheduling_delay()) : 0s;
   if (message.has_watch()) {
+    // A survey holds back no match, and no lookup follows its timeout.
     query->idle_timeout =
-        std::min(query->idle_timeout, kMaxIncidentIdleTimeout + overload_allowance);
+        std::min(query->idle_timeout,
+                 (message.is_survey() ? 2 : 1) * kMaxIncidentIdleTimeout + overload_allowance);
     query->answer.mutable_parallel_links()->Add(parallel_links_.begin(), parallel_links_.end());
   }
   if (message.is_survey() && probed_link_count_ > kMaxSurveyedProbeCount &&
@@ -221,10 +243,11 @@ void QueryResponder::count_links(const IncomingRequest& request, const CountScop
     probes_.poll_silence(query->silence_timer,
                          [this, &pending = *query] { skip_silent_probes(pending); });
   }
-  std::shared_ptr<const QueryScope> scope;
+  std::shared_ptr<const QueryScope>& scope = query->scope;
   const bool has_leases = message.has_watch() && !build_report(request).leases().empty();
   if (auto value = get_query_scope(message, request.reference, has_leases)) {
     value->max_summary_age = get_max_summary_age(message, probed_link_count_);
+    value->ignores_gaps = message.is_survey();
     scope = std::make_shared<const QueryScope>(std::move(*value));
   }
   // Under overload, more incidents share each summary.
@@ -249,13 +272,16 @@ void QueryResponder::handle_verdict(const std::shared_ptr<PendingQuery>& query, 
   if (!needs_lookup) {
     static auto& pruned = get_counter("lookups_pruned_total", "Lookups that a summary replaced.");
     pruned.Increment();
-    finish_link(*query, link, {});
-  } else if (query->get_message().is_survey()) {
-    query->answer.set_is_scope_absent(false);
-    query->pending_links.clear();
-    send_answer(*query);
+    const auto gaps = query->scope->ignores_gaps ? pruners_.at(link->id).list_gaps(*query->scope)
+                                                 : std::vector<CoverageGap>();
+    finish_link(*query, link, make_gap_response(gaps, query->request.reference));
   } else if (link->probe_names.size() <= 1 && !probes_.is_available(link->id)) {
     finish_link(*query, link, probes_.record_failure(link->id, ErrorCode::kUnavailable));
+  } else if (query->get_message().is_survey()) {
+    query->answer.set_is_scope_absent(false);
+    query->answer.clear_links();
+    query->pending_links.clear();
+    send_answer(*query);
   } else {
     query->lookup_links.push_back(link);
     // The verdicts for one probe's links arrive together, and their lookups then share a message.
@@ -321,8 +347,8 @@ void QueryResponder::finish_link(PendingQuery& query, const Link* link,
   query.progress_time = loop_.now();
   if (response) {
     add_link_result(query.request, *link, std::move(*response), query.answer);
-  } else if (query.get_message().is_survey()) {
-    query.answer.set_is_scope_absent(false);
+  } else if (query.get_message().is_survey() && link->probe_names.size() > 1) {
+    query.answer.set_is_scope_absent(false);  // The LAG's other probes can look the samples up.
   } else {
     add_failed_link(query, *link, response.error().code);
     if (!query.reply) return;

@@ -8,7 +8,8 @@ namespace {
 // At most this many summary requests a second, and no more than one per probe and interval.
 constexpr Duration kSurveySummaryIntervalPerProbe = 500us;
 constexpr Duration kUrgentSurveySummaryInterval = 100ms;
-// After its interval and this time, a probe without a summary makes its member need the samples.
+// After its interval and this time, a probe without a summary makes its member need a signed
+// survey.
 constexpr Duration kSurveySummaryWait = 700ms;
 
 }  // namespace
@@ -26,12 +27,14 @@ void QueryResponder::handle_surveys(std::vector<IncomingSurvey> surveys) {
   QueryScope interval{.slots = std::vector<DestinationSlot>(),
                       .start = TimePoint::max(),
                       .end = TimePoint::min(),
-                      .traffic_start = TimePoint::max()};
+                      .traffic_start = TimePoint::max(),
+                      .ignores_gaps = true};
   Duration summary_interval = kMaxSummaryInterval;
   const TimePoint min_time = loop_.now() - kBucketLifetime;
   for (const IncomingSurvey& survey : pending->surveys) {
-    const std::optional<QueryScope>& scope = pending->scopes.emplace_back(
+    std::optional<QueryScope>& scope = pending->scopes.emplace_back(
         get_query_scope(survey.request.request->query(), survey.request.reference, false));
+    if (scope) scope->ignores_gaps = true;
     std::shift_left(survey_times_.begin(), survey_times_.end(), 1);
     survey_times_.back() = loop_.now();
     if (!scope || scope->traffic_start <= min_time) continue;
@@ -41,7 +44,6 @@ void QueryResponder::handle_surveys(std::vector<IncomingSurvey> surveys) {
       summary_interval = kUrgentSurveySummaryInterval;
   }
   if (interval.end == TimePoint::min() || probed_link_count_ == 0) return answer_surveys(*pending);
-  // An earlier gap must not end the wait for the surveys that it does not concern.
   interval.start = interval.end;
 
   const Duration allowance = compute_overload_allowance(loop_.get_scheduling_delay());
@@ -64,22 +66,30 @@ bool QueryResponder::has_frequent_surveys() const {
 }
 
 void QueryResponder::answer_surveys(PendingSurveys& pending) {
+  using Verdict = DestinationIndex::Verdict;
   pending.timer.cancel();
   const std::vector<IncomingSurvey> surveys = std::exchange(pending.surveys, {});
   if (surveys.empty()) return;
+  std::vector verdicts(surveys.size(), get_absent_verdict());
   for (LookupPruner* pruner : probed_pruners_) {
-    const DestinationIndex* index = pruner->get_current_index();
-    for (std::optional<QueryScope>& scope : pending.scopes) {
-      if (scope &&
-          (index == nullptr || index->check_scope(*scope) != DestinationIndex::Verdict::kAbsent)) {
+    const DestinationIndex* summaries = pruner->get_current_index();
+    for (size_t index = 0; index < surveys.size(); ++index) {
+      std::optional<QueryScope>& scope = pending.scopes[index];
+      if (!scope) continue;
+      const auto verdict =
+          summaries != nullptr ? summaries->check_scope(*scope) : Verdict::kUncovered;
+      const bool is_late = summaries == nullptr || pending.pending_link_count > 0;
+      if (verdict == Verdict::kPossible || (verdict == Verdict::kUncovered && !is_late)) {
         scope.reset();
+      } else if (verdict == Verdict::kUncovered || !summaries->list_gaps(*scope).empty()) {
+        // A lookup would only return the gap, which a signed answer reports without the samples.
+        verdicts[index] = wire::SURVEY_VERDICT_NEEDS_SIGNED_SURVEY;
       }
     }
   }
-  const wire::SurveyVerdict absent_verdict = get_absent_verdict();
   for (size_t index = 0; index < surveys.size(); ++index) {
-    const bool is_absent = pending.scopes[index] && !has_watch_results(surveys[index].request);
-    surveys[index].reply(is_absent ? absent_verdict : wire::SURVEY_VERDICT_NEEDS_SAMPLES);
+    const bool needs_samples = !pending.scopes[index] || has_watch_results(surveys[index].request);
+    surveys[index].reply(needs_samples ? wire::SURVEY_VERDICT_NEEDS_SAMPLES : verdicts[index]);
   }
 }
 

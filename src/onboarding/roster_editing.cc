@@ -187,6 +187,13 @@ Result<FileChanges> install_roster(const path& directory, const path& roster_fil
       if (!version && version.error().code != ErrorCode::kIo)
         return tl::unexpected(version.error());
       BIFROST_TRY(check_received_roster(membership, roster_file, data_directory));
+      // A new trust file may invalidate the roster from a peer, which otherwise stays in force.
+      const auto newer =
+          read_auto_installed_roster(read_roster_config(*root), member.asn, data_directory);
+      if (newer && !trust_file) {
+        BIFROST_TRY(check_succession(*membership.roster, roster_file, newer->roster.get_version(),
+                                     hash_roster(newer->roster)));
+      }
     }
   }
   FileChanges changes;

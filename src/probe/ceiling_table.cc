@@ -112,14 +112,20 @@ std::vector<RangeCount> count_by_range(const RateSample& sample, const PrefixInd
 
 void CeilingTable::set_protected_prefixes(std::shared_ptr<const PrefixIndex> prefixes) {
   RangeSet old_ranges;
-  if (prefixes_)
+  if (prefixes_) {
     old_ranges = RangeSet({prefixes_->get_ranges().begin(), prefixes_->get_ranges().end()});
+    for (const AddressRange& range : prefixes_->get_ranges()) {
+      if (watched_.overlaps(range) && !unlearned_.overlaps(range)) retained_prefixes_.insert(range);
+    }
+    old_ranges.insert(RangeSet({retained_prefixes_.begin(), retained_prefixes_.end()}));
+  }
   std::vector<AddressRange> added_ranges;
   for (const AddressRange& range : prefixes->get_ranges()) {
     if (prefixes_ && std::ranges::binary_search(prefixes_->get_ranges(), range)) continue;
     added_ranges.push_back(range);
     // A prefix that overlaps an earlier one starts from the ceilings of its parts.
-    if (old_ranges.overlaps(range) && get_level(range) == kProtectedPrefix) {
+    if (old_ranges.overlaps(range) && !retained_prefixes_.contains(range) &&
+        get_level(range) == kProtectedPrefix) {
       const VectorRates ceilings = find_range_ceilings(range).value_or(sum_ceilings(range));
       entries_[range].bases = ceilings;
     }
@@ -147,6 +153,7 @@ void CeilingTable::set_watched_filters(std::span<const TrafficFilter> filters) {
   }
   watched_ = affected_ranges_[wire::VECTOR_ANY];
   open_watched_.insert(watched_);
+  std::erase_if(retained_prefixes_, [&](const auto& range) { return !watched_.overlaps(range); });
   const auto is_added = [&](const auto& item) { return added_ranges.overlaps(item.first); };
   if (std::erase_if(pending_raises_, is_added) > 0) ++version_;
   if (learning_time_ > 0s) interrupted_.insert(watched_);

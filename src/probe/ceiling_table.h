@@ -12,6 +12,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "common/clock.h"
 #include "common/protocol_limits.h"
@@ -33,7 +34,8 @@ class CeilingTable {
   // A second that precedes an incident by less than this raises nothing.
   static constexpr Duration kRaiseDelay = 8s;
 
-  // Destinations that were not protected before have no ceiling until they are learned.
+  // Destinations that were not protected before have no ceiling until they are learned. A watch
+  // prevents that, so a prefix keeps its ceilings if it has been watched since its withdrawal.
   void set_protected_prefixes(std::shared_ptr<const PrefixIndex> prefixes);
   // Withholds every ceiling until it also covers the traffic of the next seconds.
   void restart_learning();
@@ -109,6 +111,8 @@ class CeilingTable {
   RangeSet watched_;
   // By Vector: the part of `watched_` in which an incident may affect that vector's rate.
   std::array<RangeSet, wire::Vector_ARRAYSIZE> affected_ranges_;
+  // Learned prefixes, protected or not, that have overlapped `watched_` since they were protected.
+  std::set<AddressRange> retained_prefixes_;
   RangeSet open_watched_;
   RangeSet closed_watched_;
   RangeSet unlearned_;

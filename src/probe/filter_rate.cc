@@ -11,6 +11,8 @@ namespace {
 
 // A slow filter needs more than a second's packets for its mean TTL.
 constexpr Duration kMeanTtlWindow = 3s;
+// An overloaded input's last counts give its rate while it lags by up to this much.
+constexpr Duration kMaxRetainedLag = 5s;
 // After the slice in which a silence ends.
 constexpr Duration kBacklogDrainTime = 750ms;
 // Mirrored packets arrive in bursts, so the count of a shorter time gives no rate.
@@ -52,7 +54,9 @@ struct SliceSum {
 void FilterRate::discount_backlog(CountedSlice& slice) {
   TrafficCount& count = slice.count;
   if (count.packet_count == 0) {
-    silent_time_ += slice.end - slice.start;
+    // The growing lag of an overloaded input is no silence. The arrival time accounts for it.
+    const Duration added_lag = std::max<Duration>(slice.end_lag - slice.backlog, 0s);
+    silent_time_ += slice.end - slice.start - added_lag;
     return;
   }
   if (const Duration silence = std::exchange(silent_time_, {}); silence >= kMinSecondDuration) {
@@ -80,8 +84,8 @@ void FilterRate::discount_backlog(CountedSlice& slice) {
 
 void FilterRate::add_slice(CountedSlice slice) {
   discount_backlog(slice);
-  std::erase_if(slices_,
-                [&](const CountedSlice& old) { return old.end <= slice.end - kMeanTtlWindow; });
+  const Duration window = kMeanTtlWindow + std::clamp<Duration>(slice.end_lag, 0s, kMaxRetainedLag);
+  std::erase_if(slices_, [&](const CountedSlice& old) { return old.end <= slice.end - window; });
   slices_.push_back(slice);
   SliceSum sum;
   double pps = 0;

@@ -9,8 +9,8 @@
 
 #include "digest/page_buffer.h"
 #include "packet/flow_key.h"
+#include "packet/intrinsics.h"
 #include "probe/prefix_index.h"
-#include "probe/sampling_random.h"
 
 namespace bifrost {
 
@@ -19,7 +19,12 @@ struct KeyedFlowHash {
   using is_avalanching = void;
   uint64_t seed = 0;
 
-  size_t operator()(uint64_t key) const { return fold_product(key ^ seed, 0x9e3779b97f4a7c15); }
+  // Without a 128-bit product, which vectors lack.
+  size_t operator()(uint64_t key) const {
+    key = (key ^ seed) * 0x9e3779b97f4a7c15;
+    key = (key ^ key >> 32) * 0xd6e8feb86659fd93;
+    return key ^ key >> 32;
+  }
   size_t operator()(AddressKey address) const {
     return (*this)((*this)(uint64_t(address >> 64)) ^ uint64_t(address));
   }
@@ -47,8 +52,7 @@ class FlowEntry {
   uint32_t state_;
 };
 
-// Stores 47 bits of each key's hash, so a lookup in a full table has a chance of 1e-9 to find
-// another flow.
+// Stores 63 bits of each key's hash.
 class FlowMap {
  public:
   explicit FlowMap(size_t expected_size) {
@@ -63,7 +67,7 @@ class FlowMap {
 
   const FlowEntry* find_entry(uint64_t hash) const {
     const auto [line, index] = find_slot(hash);
-    return line->get_tag(index) == 0 ? nullptr : &line->slots[index].entry;
+    return line->tags[index] == 0 ? nullptr : &line->entries[index];
   }
 
   // Makes room for `count` new flows.
@@ -73,7 +77,7 @@ class FlowMap {
 
   // Counts a packet, for which there must be room. `start_ms` applies if it is its flow's first.
   [[gnu::always_inline]] FlowEntry& add_packet(uint64_t hash, uint32_t start_ms) {
-    FlowEntry& entry = claim_slot(hash).entry;
+    FlowEntry& entry = claim_entry(hash);
     const uint32_t is_new = entry.get_packet_count() == 0;
     size_ += is_new;
     entry.count_packet(start_ms & -is_new);
@@ -83,50 +87,43 @@ class FlowMap {
  private:
   static constexpr size_t kLineSize = 4;
   static constexpr size_t kMaxMeanLineSize = 3;
-  static constexpr size_t kTagBitCount = 16;
-  static constexpr uint64_t kTagOnes = 0x0001000100010001;
 
-  struct Slot {
-    uint32_t low_hash;
-    FlowEntry entry;
-  };
+  using Lanes = uint32_t __attribute__((vector_size(kLineSize * sizeof(uint32_t))));
+
   // Its slots fill in order, and a full line overflows to the next. An empty slot is all zeros.
   struct alignas(64) Line {
-    uint64_t get_tag(size_t index) const { return uint16_t(tags >> kTagBitCount * index); }
-
-    uint64_t tags;
-    std::array<Slot, kLineSize> slots;
+    Lanes tags;
+    Lanes low_hashes;
+    std::array<FlowEntry, kLineSize> entries;
   };
 
-  static uint64_t to_tag(uint64_t hash) { return hash >> (64 - kTagBitCount) | 1; }
-  // Sets the top bit of the first tag that is 0, and possibly those of later tags.
-  static uint64_t find_zero_tags(uint64_t tags) {
-    return (tags - kTagOnes) & ~tags & kTagOnes << (kTagBitCount - 1);
+  static uint32_t to_tag(uint64_t hash) { return hash >> 32 | 1; }
+  // Returns one bit for each lane of a comparison's result.
+  [[gnu::always_inline]] static uint32_t to_bits(Lanes lanes) {
+#ifdef __x86_64__
+    return _mm_movemask_ps(__m128(lanes));
+#else
+    return (lanes[0] & 1) | (lanes[1] & 2) | (lanes[2] & 4) | (lanes[3] & 8);
+#endif
   }
 
   // Returns the slot of `hash`, or else the empty one that it would take.
   [[gnu::always_inline]] std::pair<Line*, size_t> find_slot(uint64_t hash) const {
     for (size_t line_index = hash;; ++line_index) {
       Line& line = lines_[line_index & line_mask_];
-      const uint64_t empty_bits = find_zero_tags(line.tags);
-      for (uint64_t bits = empty_bits | find_zero_tags(line.tags ^ to_tag(hash) * kTagOnes);
-           bits != 0; bits &= bits - 1) {
-        const size_t index = size_t(std::countr_zero(bits)) / kTagBitCount;
-        const uint64_t tag = line.get_tag(index);
-        const uint64_t difference =
-            (line.slots[index].low_hash ^ uint32_t(hash)) | (tag ^ to_tag(hash));
-        if (difference * tag == 0) [[likely]] {
-          return {&line, index};
-        }
+      const uint32_t bits = to_bits(Lanes(
+          ((line.tags == to_tag(hash)) & (line.low_hashes == uint32_t(hash))) | (line.tags == 0)));
+      if (bits != 0) [[likely]] {
+        return {&line, std::countr_zero(bits)};
       }
     }
   }
 
-  [[gnu::always_inline]] Slot& claim_slot(uint64_t hash) {
+  [[gnu::always_inline]] FlowEntry& claim_entry(uint64_t hash) {
     const auto [line, index] = find_slot(hash);
-    line->tags |= to_tag(hash) << kTagBitCount * index;
-    line->slots[index].low_hash = uint32_t(hash);
-    return line->slots[index];
+    line->tags[index] = to_tag(hash);
+    line->low_hashes[index] = uint32_t(hash);
+    return line->entries[index];
   }
 
   void allocate_lines(size_t line_count) {
@@ -143,10 +140,9 @@ class FlowMap {
     const std::span<const Line> old_lines(lines_, line_mask_ + 1);
     allocate_lines(2 * old_lines.size());
     for (const Line& line : old_lines) {
-      for (size_t index = 0; index < kLineSize && line.get_tag(index) != 0; ++index) {
-        const Slot& slot = line.slots[index];
-        claim_slot(line.get_tag(index) << (64 - kTagBitCount) | slot.low_hash) = slot;
-      }
+      for (size_t index = 0; index < kLineSize && line.tags[index] != 0; ++index)
+        claim_entry(uint64_t{line.tags[index]} << 32 | line.low_hashes[index]) =
+            line.entries[index];
     }
   }
 

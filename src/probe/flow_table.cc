@@ -1,6 +1,7 @@
 #include "probe/flow_table.h"
 
 #include "probe/handshake_recorder.h"
+#include "probe/sent_segments.h"
 
 namespace bifrost {
 namespace {
@@ -10,7 +11,6 @@ constexpr FlowPartition::Limits kRequestLimits{800'000, 1 << 19, 45s};
 constexpr FlowPartition::Limits kConnectionLimits{800'000, 1 << 21, 10s};
 constexpr FlowPartition::Limits kAnswerLimits{1'200'000, 1 << 21, 10s};
 constexpr Duration kBudgetPeriod = 125ms;
-constexpr uint8_t kFinFlag = 0x01;
 // A segment advances the sequence numbers by at most this much.
 constexpr uint64_t kMaxSegmentSize = 9000;
 constexpr uint64_t kSequenceMargin = 1 << 16;
@@ -38,11 +38,6 @@ bool is_authenticated_datagram(const DigestInput& sent) {
   return header == kWireGuardDataHeader && sent.get_source_port() >= kMinClientPort;
 }
 
-uint32_t get_next_sequence(const DigestInput& segment, uint8_t flags) {
-  return load_big_u32(&segment.bytes[DigestInput::kUpperLayerOffset + 4]) +
-         get_tcp_data_size(segment) + ((flags & (kTcpFlagSyn | kFinFlag)) != 0 ? 1 : 0);
-}
-
 // Raises `match` to `role`, if the entries of `key` in `partition` include one that `accepts`.
 void match_entries(const FlowPartition& partition, FlowKey key, TimePoint time, wire::FlowRole role,
                    const auto& accepts, FlowMatch& match) {
@@ -60,10 +55,6 @@ InputBits select_ipv4_sources(const PacketBatch& batch, const PacketColumns& col
   return select_inputs(candidates, [&](size_t index) {
     return hosts.contains(get_source_key(batch.inputs[index]));
   });
-}
-
-bool is_ipv4_segment(const DigestInput& input) {
-  return !input.is_ipv6() && input.get_tcp_flags().has_value();
 }
 
 bool accept_entry(const FlowEntry& /*entry*/) {
@@ -151,20 +142,10 @@ FlowTable::FlowTable(uint64_t seed)
                                                                        InputBits acks) {
   if (!connections_.has_budget())
     return select_inputs(acks, [&](size_t index) { return is_ipv4_segment(batch.inputs[index]); });
-  PacketColumn<FlowKey> keys;
-  PacketColumn<uint32_t> numbers;
-  size_t count = 0;
-  visit_inputs(InputBits(acks), [&](size_t index) {
-    const DigestInput& input = batch.inputs[index];
-    if (!is_ipv4_segment(input)) [[unlikely]] {
-      acks[index / 64] ^= uint64_t{1} << index % 64;
-      return;
-    }
-    keys[count] = get_flow_key(input, FlowDirection::kSent);
-    numbers[count++] = get_next_sequence(input, *input.get_tcp_flags());
-  });
-  if (count == 0) return acks;
-  connections_.add_packets({keys.data(), count}, numbers);
+  SentSegments segments(batch, acks);
+  acks = segments.inputs;
+  if (segments.count == 0) return acks;
+  connections_.add_packets({segments.keys.data(), segments.count}, segments.next_sequences);
   if (host_seconds_.back().hosts.size() < kMaxHostCount)
     visit_inputs(acks,
                  [&](size_t index) { count_host_packet(batch.inputs[index], wire::VECTOR_ANY); });

@@ -57,23 +57,35 @@ void PacketRecorder::set_peer_recorder(std::unique_ptr<PeerRecorder> recorder) {
                   [&](Recording& recording) { recording.peer_recorder = std::move(recorder); });
 }
 
+// A rate divides the packets by the time that the input has drained, so both must change together.
 void PacketRecorder::report_lost_packets(Direction direction, double packet_count) {
-  visit_recording(direction, [&](Recording& recording) {
-    recording.unassigned_lost_count += packet_count;
-    recording.loss_time = clock_.now();
-    assign_lost_packets(recording);
-  });
-  const std::lock_guard lock(progress_mutex_);
-  new_lost_counts_[direction] += packet_count;
+  unpublished_lost_counts_[direction] += packet_count;
+  if (!shared_progress_) return;  // Until mark_drained().
+  visit_recording(direction,
+                  [&](Recording& recording) { publish_lost_packets(direction, recording); });
+}
+
+void PacketRecorder::publish_lost_packets(Direction direction, Recording& recording) {
+  if (const double count = std::exchange(unpublished_lost_counts_[direction], 0); count > 0) {
+    recording.unassigned_lost_count += count;
+    recording.loss_time = get_drained_through();
+    const std::lock_guard lock(progress_mutex_);
+    new_lost_counts_[direction] += count;
+  }
+  assign_lost_packets(recording);
 }
 
 // The packets that were recorded since the previous loss stand for the lost ones too.
 void PacketRecorder::assign_lost_packets(Recording& recording) const {
   constexpr Duration kMaxAssignmentDelay = 500ms;
-  if (clock_.now() - recording.loss_time > kMaxAssignmentDelay) recording.unassigned_lost_count = 0;
+  const TimePoint drained_through = get_drained_through();
+  if (drained_through - recording.loss_time > kMaxAssignmentDelay)
+    recording.unassigned_lost_count = 0;
   const auto lost_count = uint64_t(recording.unassigned_lost_count);
   const double ratio = double(lost_count) / double(recording.rate_sampler.get_unscaled_count());
-  if (lost_count == 0 || ratio > kMaxLossRatio) return;
+  if (lost_count > 0 && ratio > kMaxLossRatio) return;
+  if (!shared_progress_) recording.counted_through = drained_through;
+  if (lost_count == 0) return;
   recording.unassigned_lost_count -= double(lost_count);
   recording.new_packet_count += lost_count;
   recording.rate_sampler.scale_counts(1 + ratio);
@@ -90,8 +102,14 @@ void PacketRecorder::report_gap(Direction direction, const CoverageGap& gap) {
 }
 
 void PacketRecorder::mark_drained(TimePoint time) {
-  const std::lock_guard lock(progress_mutex_);
-  drained_through_ = std::max(drained_through_, time);
+  {
+    const std::lock_guard lock(progress_mutex_);
+    drained_through_ = std::max(drained_through_, time);
+  }
+  for (const Direction direction : kDirections) {
+    visit_recording(direction,
+                    [&](Recording& recording) { publish_lost_packets(direction, recording); });
+  }
 }
 
 std::optional<InputProgress> PacketRecorder::take_progress(Direction direction) {

@@ -34,7 +34,9 @@ struct Recording {
   uint64_t new_packet_count = 0;
   uint64_t surge_packet_count = UINT64_MAX;  // Reaching it reports a surge, once.
   double unassigned_lost_count = 0;          // Waits for enough packets to stand for it.
-  TimePoint loss_time;
+  TimePoint loss_time;                       // The input's progress at the latest loss.
+  // The counts include the lost packets that arrived before this time. Unset on a split input.
+  std::optional<TimePoint> counted_through;
   std::unique_ptr<PeerRecorder> peer_recorder;      // Only inbound on an IXP port.
   std::unique_ptr<SourceRecorder> source_recorder;  // Only while a source-keyed filter is watched.
 };
@@ -83,11 +85,13 @@ class PacketRecorder final : public PacketSink {
     return shared_progress_ ? std::max(drained_through_, shared_progress_->load())
                             : drained_through_;
   }
+  void publish_lost_packets(Direction direction, Recording& recording);
   void assign_lost_packets(Recording& recording) const;
 
   const Clock& clock_;
   const std::function<void()> on_surge_;
-  SharedProgress shared_progress_;  // Set while the input does not run.
+  SharedProgress shared_progress_;                   // Set while the input does not run.
+  std::array<double, 2> unpublished_lost_counts_{};  // Only the input's thread uses them.
   std::atomic<bool> records_peers_ = false;
   std::mutex recording_mutex_;                          // Taken once per batch.
   std::array<std::optional<Recording>, 2> recordings_;  // Indexed by Direction.

@@ -7,10 +7,18 @@ namespace bifrost {
 namespace {
 
 constexpr Duration kLearningDelay = 5s;
+// Once the profile has this much, it waits as long as the ceilings do for a flood's alert.
+constexpr Duration kMinEstablishedTime = 8s;
 constexpr Duration kInitialLearningTime = CeilingTable::kLearningTime;
 // Between these, the interval is the learned time, so a crash loses at most half of a profile.
 constexpr Duration kMinProfileWriteInterval = 5s;
 constexpr Duration kMaxProfileWriteInterval = 5min;
+
+Duration get_learning_delay(Duration learned_time) {
+  const Duration rounded_time = learned_time + 500ms;
+  if (rounded_time < kInitialLearningTime) return 0s;
+  return rounded_time < kMinEstablishedTime ? kLearningDelay : CeilingTable::kRaiseDelay;
+}
 
 }  // namespace
 
@@ -80,9 +88,8 @@ void ProfileKeeper::learn_seconds(Direction direction, std::vector<RecordedSecon
   });
   if (ceilings_.get_table(direction).is_learning() && table.get_learned_time() == 0s) return;
   while (!pending.empty()) {
-    const bool is_initial = table.get_learned_time() + 500ms < kInitialLearningTime;
-    if (pending.front().end > std::min(known_through, is_initial ? now : now - kLearningDelay))
-      break;
+    const Duration delay = get_learning_delay(table.get_learned_time());
+    if (pending.front().end > std::min(known_through, now - delay)) break;
     learn_second(direction, pending);
     pending.erase(pending.begin());
   }

@@ -50,9 +50,9 @@ void encode_unknown_samples(const SearchResult& search, const DirectionSearchRes
                    std::views::filter([&](uint32_t index) { return !is_matched[index]; });
     for (const uint32_t index : indexes) is_uncertain[index] = true;
     if (indexes.empty()) continue;
-    *message.add_gaps() =
-        encode_gap({wire::GAP_REASON_CAPTURE_DROPS, bucket.bucket.start, bucket.bucket.end, 0},
-                   search.reference.time);
+    *message.add_gaps() = encode_gap({wire::GAP_REASON_CAPTURE_DROPS, bucket.bucket.start,
+                                      bucket.bucket.end, bucket.bucket.uncertain_fraction},
+                                     search.reference.time);
   }
   std::vector<bool> is_cause(result.gaps.size());
   std::vector<uint32_t> unknown_indexes;

@@ -89,7 +89,7 @@ void TrafficMonitor::close_slice() {
 
   const bool has_expired_watch =
       std::erase_if(watches_, [&](const auto& entry) { return entry.second.expiry < now; }) > 0;
-  collect_counts(end_freezes() || has_expired_watch || has_pending_watches_);
+  if (end_freezes() || has_expired_watch || has_pending_watches_) update_counted_filters();
   for (auto& [filter, watch] : watches_) {
     if (watch.start >= now && !filter.pattern.is_empty()) continue;
     for (const Direction direction : kDirections) {
@@ -132,10 +132,18 @@ bool TrafficMonitor::end_freezes() {
 void TrafficMonitor::add_table_slice(Direction direction, TimePoint now) {
   RateSlice slice{slice_start_, now};
   uint64_t packet_count = 0;
+  const TimePoint drained_through = recorders_.get_drained_through(direction);
+  TimePoint counted_through = TimePoint::max();
+  std::vector<std::vector<TrafficCount>> watch_counts;
+  // One visit takes all counts with their time, because an overloaded input adds them in steps.
   recorders_.visit_recordings(direction, [&](Recording& recording) {
+    watch_counts.push_back(recording.filter_counter.restart_counts(counted_filters_));
+    counted_through =
+        std::min(counted_through, recording.counted_through.value_or(drained_through));
     slice.sample.merge(recording.rate_sampler.take_sample());
     packet_count += std::exchange(recording.new_packet_count, 0);
   });
+  add_watch_counts(direction, counted_filters_.get(), watch_counts);
   double byte_count = 0;
   for (const RateEntry& entry : slice.sample.get_entries()) byte_count += entry.get_byte_count();
   const double duration_s = to_seconds(now - slice_start_);
@@ -145,10 +153,11 @@ void TrafficMonitor::add_table_slice(Direction direction, TimePoint now) {
   }
 
   LinkTraffic& link = links_[direction];
-  const Duration start_lag =
-      std::exchange(link.input_lag, now - recorders_.get_drained_through(direction));
   // An overloaded input never catches up, so its backlog alone would understate every rate.
   const bool is_overloaded = recorders_.get_lost_fraction(direction) > 0;
+  const bool has_counted_time = is_overloaded && counted_through != TimePoint::max();
+  const Duration start_lag =
+      std::exchange(link.input_lag, now - (has_counted_time ? counted_through : drained_through));
   if (start_lag > kMaxNegligibleLag || is_overloaded) slice.backlog = start_lag;
   if (is_overloaded) slice.end_lag = link.input_lag;
   slice.is_complete = lost_s <= kMaxNegligibleLoss * duration_s &&
@@ -170,34 +179,36 @@ void TrafficMonitor::add_table_slice(Direction direction, TimePoint now) {
   link.bit_rate.bps = std::lerp(link.bit_rate.bps, kBitsPerByte * byte_count / duration_s, weight);
 }
 
-void TrafficMonitor::collect_counts(bool have_watches_changed) {
+void TrafficMonitor::update_counted_filters() {
   const std::shared_ptr<const FilterSet> previous = counted_filters_;
-  if (have_watches_changed) {
-    std::vector<TrafficFilter> filters;
-    filters.reserve(watches_.size());
-    std::vector<TrafficFilter> frozen_filters;
-    has_pending_watches_ = false;
-    for (auto& [filter, watch] : watches_) {
-      if (watch.start == TimePoint::max()) watch.start = loop_.now();
-      filters.push_back(filter);
-      if (watch.freeze_end) frozen_filters.push_back(filter);
-    }
-    ceilings_.set_watched_filters(filters, frozen_filters);
-    counted_filters_ = filters.empty() ? nullptr : std::make_shared<FilterSet>(std::move(filters));
-    get_watch_gauge().Increment(double(watches_.size()) - count_filters(previous));
+  std::vector<TrafficFilter> filters;
+  filters.reserve(watches_.size());
+  std::vector<TrafficFilter> frozen_filters;
+  has_pending_watches_ = false;
+  for (auto& [filter, watch] : watches_) {
+    if (watch.start == TimePoint::max()) watch.start = loop_.now();
+    filters.push_back(filter);
+    if (watch.freeze_end) frozen_filters.push_back(filter);
   }
+  ceilings_.set_watched_filters(filters, frozen_filters);
+  counted_filters_ = filters.empty() ? nullptr : std::make_shared<FilterSet>(std::move(filters));
+  get_watch_gauge().Increment(double(watches_.size()) - count_filters(previous));
   for (const Direction direction : kDirections) {
-    std::vector<std::vector<TrafficCount>> recorder_counts;
+    std::vector<std::vector<TrafficCount>> watch_counts;
     recorders_.visit_recordings(direction, [&](Recording& recording) {
-      recorder_counts.push_back(recording.filter_counter.restart_counts(counted_filters_));
+      watch_counts.push_back(recording.filter_counter.restart_counts(counted_filters_));
     });
-    for (const std::vector<TrafficCount>& counts : recorder_counts) {
-      for (size_t index = 0; index < counts.size(); ++index) {
-        if (counts[index].observed_count == 0) continue;
-        const auto watch = watches_.find(previous->filters[index]);
-        if (watch != watches_.end())
-          watch->second.directions[direction].open_count += counts[index];
-      }
+    add_watch_counts(direction, previous.get(), watch_counts);
+  }
+}
+
+void TrafficMonitor::add_watch_counts(Direction direction, const FilterSet* filters,
+                                      std::span<const std::vector<TrafficCount>> recorder_counts) {
+  for (const std::vector<TrafficCount>& counts : recorder_counts) {
+    for (size_t index = 0; index < counts.size(); ++index) {
+      if (counts[index].observed_count == 0) continue;
+      const auto watch = watches_.find(filters->filters[index]);
+      if (watch != watches_.end()) watch->second.directions[direction].open_count += counts[index];
     }
   }
 }
@@ -289,7 +300,7 @@ void TrafficMonitor::watch_filters(std::span<const TrafficFilter> filters, Asn r
     watch->second.expiry = loop_.now() + kWatchLifetime;
   }
   has_pending_watches_ |= has_new_freeze;
-  if (has_pending_watches_ && is_eager) collect_counts(true);
+  if (has_pending_watches_ && is_eager) update_counted_filters();
 }
 
 Duration TrafficMonitor::get_counted_time(Direction direction, TimePoint start) const {

@@ -98,7 +98,10 @@ class TrafficMonitor {
   Duration get_counted_time(Direction direction, TimePoint start) const;
   void add_table_slice(Direction direction, TimePoint now);
   // Moves the recorders' counts to the watches, and makes the recorders count the current watches.
-  void collect_counts(bool have_watches_changed);
+  void update_counted_filters();
+  // `recorder_counts` has the counts of `filters` for each input.
+  void add_watch_counts(Direction direction, const FilterSet* filters,
+                        std::span<const std::vector<TrafficCount>> recorder_counts);
 
   EventLoop& loop_;
   const DigestStore& store_;

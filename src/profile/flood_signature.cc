@@ -450,7 +450,7 @@ std::optional<TrafficFilter> find_header_signature(const TrafficFilter& base,
   HeaderSearch set_search(traffic, normal, max_normal_fraction);
   if (auto sets = set_search.narrow_filter(base, Conditions::kValueSets, measurements);
       sets &&
-      sum_weights(set_search.get_matched_traffic()) > kMinGainRatio * sum_weights(matched)) {
+      kMinKeptFraction * sum_weights(set_search.get_matched_traffic()) > sum_weights(matched)) {
     signature = std::move(sets);
     matched = set_search.get_matched_traffic();
   }

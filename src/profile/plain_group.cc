@@ -77,7 +77,12 @@ std::optional<TrafficGroup> build_plain_group(const VectorTraffic& traffic, Floo
     return std::nullopt;
   const LabelInput& input = traffic.input;
   if (!input.has_rates || !group.ceiling_pps) {
-    group.is_outside_flood = signs.has_labelled_flood;
+    // Relative weights cannot be compared with the drops of this vector's own plain rule, and these
+    // show no flood in another group.
+    const bool has_only_own_drops = !input.has_rates && group.uses_handshakes &&
+                                    traffic.dropped_pps > 0 && !signs.has_signature &&
+                                    input.earlier_flood == EarlierFlood::kNone;
+    group.is_outside_flood = signs.has_labelled_flood && !has_only_own_drops;
     return group;
   }
   const double ceiling_factor = signs.has_labelled_flood  ? kCrowdCeilingFactor

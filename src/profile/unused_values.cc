@@ -1,6 +1,7 @@
 #include "profile/unused_values.h"
 
 #include <ranges>
+#include <set>
 
 #include "profile/flow_label.h"
 #include "profile/labels.h"
@@ -48,6 +49,35 @@ void add_other_values(const ValueUses& uses, const FieldSet& used, std::vector<F
   if (!used.empty() && value_count >= kMinGroupSampleCount) sets.push_back(values);
 }
 
+struct RangeUse {
+  size_t port_count = 0;
+  std::set<Prefix> networks;
+};
+
+RangeUse measure_normal_use(const ValueUses& uses, const FieldRange& range) {
+  RangeUse range_use;
+  for (const auto& [port, use] :
+       std::ranges::subrange(uses.lower_bound(range.min), uses.upper_bound(range.max))) {
+    if (!use.normal_networks.empty()) ++range_use.port_count;
+    range_use.networks.insert(use.normal_networks.begin(), use.normal_networks.end());
+  }
+  return range_use;
+}
+
+// Linux assigns ascending ports from both ephemeral ranges to a host's connections to one service.
+// The ports of a few hosts are therefore no independent samples, and will reach the other range.
+void add_adjacent_ephemeral_range(const ValueUses& uses, FieldSet& used) {
+  for (const auto& [range, adjacent] :
+       {std::pair(kPortRanges[2], kPortRanges[3]), std::pair(kPortRanges[3], kPortRanges[2])}) {
+    if (std::ranges::count(used, range) == 0 || std::ranges::count(used, adjacent) > 0) continue;
+    const RangeUse use = measure_normal_use(uses, range);
+    if (use.port_count >= kMinGroupSampleCount && use.networks.size() < kMinGroupSampleCount &&
+        measure_normal_use(uses, adjacent).port_count == 0) {
+      used.push_back(adjacent);
+    }
+  }
+}
+
 }  // namespace
 
 void ValueUse::add_traffic(const ObservedPacket& packet) {
@@ -88,6 +118,7 @@ std::vector<FieldSet> find_unused_ports(const ValueUses& uses) {
     if (traffic_weight * total_fraction < kMinRangeRatio * normal_fraction * total_weight)
       used.push_back(range);
   }
+  add_adjacent_ephemeral_range(uses, used);
   if (used.size() > services.size()) add_other_values(uses, used, sets);
   return sets;
 }

@@ -78,12 +78,14 @@ std::optional<std::string> KeyRotator::find_deferral_reason(const MemberVersions
       reason = fmt::format("{} has not reported its release", failure.asn);
   }
   for (const auto& [asn, answer] : versions.answers) {
-    if (!answer.release.empty() ||
-        (is_new_key_listed && answer.roster_version >= roster->get_version())) {
-      ready_members_.insert(asn);
-    } else {
+    const bool has_new_key = is_new_key_listed && answer.roster_version >= roster->get_version();
+    if (!has_new_key && answer.release.empty()) {
       ready_members_.erase(asn);
       reason = fmt::format("the release of {} knows only the roster's keys", asn);
+    } else if (has_new_key || !answer.has_disconnected_replica) {
+      ready_members_.insert(asn);
+    } else if (!ready_members_.contains(asn)) {
+      reason = fmt::format("a manager of {} is down, and its release is unknown", asn);
     }
   }
   return reason;

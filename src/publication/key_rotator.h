@@ -1,7 +1,8 @@
 // Carries out the rotation that the signing key file describes. It publishes the new key at once,
 // signs with it after half of the grace period, and revokes the earlier signing keys and node
 // certificates at its end. No message is therefore signed with a key that its receiver lacks.
-// A key of the roster stays in use until every member has reported that it accepts the new key.
+// A key of the roster stays in use until every member has reported that all of its managers accept
+// the new key.
 #pragma once
 
 #include <set>

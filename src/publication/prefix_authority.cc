@@ -188,6 +188,7 @@ void PrefixAuthority::apply_job(Job& job) {
   get_gauge("published_prefixes", "Valid published prefixes of all members, beyond the roster's.")
       .Set(double(prefix_count));
   job.state.keys = roster_.get_published_state().keys;
+  job.state.is_incomplete = roster_.get_published_state().is_incomplete;
   roster_.set_published_state(std::move(job.state));
 }
 

@@ -33,6 +33,7 @@ class PrefixAuthority {
   bool is_current(Asn asn) const {
     return !outdated_asns_.contains(asn) && !running_asns_.contains(asn);
   }
+  bool is_current() const { return outdated_asns_.empty() && running_asns_.empty(); }
 
  private:
   // The input and the output of one validation.

@@ -29,6 +29,8 @@ class PublicationExchange {
   // All are complete.
   const PublicationMap& get_publications() const { return publications_; }
   const Publication* find_own_publication(std::string_view source) const;
+  // True if a manager is connected, and every publication that one has announced is complete.
+  bool is_synchronized() const { return !peers_.empty() && fetches_.empty(); }
   const NodeId& get_local_node() const { return transport_.get_local_node(); }
 
   // Signs and sends the local member's `chunks`, unless they are published already. The version's

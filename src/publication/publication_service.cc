@@ -1,10 +1,15 @@
 #include "publication/publication_service.h"
 
+#include "common/protocol_limits.h"
+
 namespace bifrost {
 namespace {
 
 constexpr Duration kApplyTimeout = 10s;
 constexpr Duration kApplyPollInterval = 10ms;
+constexpr Duration kCatchUpPollInterval = 100ms;
+// No message says that a peer has announced all of its publications, which it does on connecting.
+constexpr Duration kAnnouncementTimeout = 2s;
 
 }  // namespace
 
@@ -31,7 +36,35 @@ PublicationService::PublicationService(const PublicationEnvironment& environment
                  if (is_new) audit_.record_revocations(list);
                }),
       bmp_(environment.loop, environment.run_in_background, std::move(bmp),
-           environment.loader.get_holder(), exchange_) {}
+           environment.loader.get_holder(), exchange_) {
+  const auto roster = environment.loader.get_holder().get_base();
+  if (rtr_ || std::ranges::any_of(roster->get_members(), &Member::has_publication_rights)) {
+    set_incomplete(true);
+    // By then, a lease that no informed replica renews has expired.
+    poll_catch_up(environment.loop.now() + kMaxRuleLifetime, 0s);
+  }
+}
+
+void PublicationService::set_incomplete(bool is_incomplete) {
+  RosterHolder& roster = environment_.loader.get_holder();
+  PublishedState state = roster.get_published_state();
+  state.is_incomplete = is_incomplete;
+  roster.set_published_state(std::move(state));
+}
+
+void PublicationService::poll_catch_up(TimePoint deadline, Duration synchronized_duration) {
+  const bool is_synchronized =
+      exchange_.is_synchronized() && (!rtr_ || rtr_->get_status().connected_cache);
+  if ((is_synchronized && synchronized_duration >= kAnnouncementTimeout &&
+       authority_.is_current()) ||
+      environment_.loop.now() >= deadline) {
+    return set_incomplete(false);
+  }
+  catch_up_timer_ = environment_.loop.schedule(
+      kCatchUpPollInterval,
+      std::bind_front(&PublicationService::poll_catch_up, this, deadline,
+                      is_synchronized ? synchronized_duration + kCatchUpPollInterval : 0s));
+}
 
 Result<> PublicationService::start() {
   set_rpki_failure_gauge(false);

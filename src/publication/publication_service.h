@@ -50,6 +50,9 @@ class PublicationService {
 
  private:
   void notify_waiters();
+  void set_incomplete(bool is_incomplete);
+  // `synchronized_duration` is how long the publications and ROAs have been complete so far.
+  void poll_catch_up(TimePoint deadline, Duration synchronized_duration);
 
   const PublicationEnvironment environment_;
   PublicationExchange exchange_;
@@ -63,6 +66,7 @@ class PublicationService {
   BmpStation bmp_;
   std::multimap<TimePoint, std::function<void()>> waiters_;  // By deadline.
   Timer waiter_timer_;
+  Timer catch_up_timer_;
 };
 
 }  // namespace bifrost

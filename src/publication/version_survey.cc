@@ -14,7 +14,8 @@ void VersionSurvey::fetch_versions(Callback on_done) {
       std::move(request), {.reference = {loop_.now()}},
       [this](Asn asn, const wire::Answer& answer) {
         versions_.answers[asn] = {answer.roster_version(),
-                                  validate_name(answer.release()) ? answer.release() : ""};
+                                  validate_name(answer.release()) ? answer.release() : "",
+                                  answer.has_disconnected_replica()};
       },
       [this](std::vector<MemberFailure> failures) {
         versions_.failures = std::move(failures);

@@ -11,7 +11,8 @@ namespace bifrost {
 struct MemberVersions {
   struct Versions {
     uint64_t roster_version = 0;
-    std::string release;  // Empty if the member's release predates publications.
+    std::string release;  // Empty if a running manager's release predates publications.
+    bool has_disconnected_replica = false;  // `release` does not cover that manager.
   };
 
   std::map<Asn, Versions> answers;

@@ -92,9 +92,13 @@ bool OwnQueries::are_visible(TimePoint now) const {
 }
 
 bool OwnQueries::are_spared_by(const TrafficFilter& rule) const {
-  return queries_.size() >= kMinCheckedQueryCount &&
-         std::ranges::none_of(queries_,
-                              [&](const DigestInput& query) { return rule.matches(query); });
+  return queries_.size() >= kMinCheckedQueryCount && compute_matched_fraction(rule) == 0;
+}
+
+double OwnQueries::compute_matched_fraction(const TrafficFilter& rule) const {
+  const auto is_matched = [&](const DigestInput& query) { return rule.matches(query); };
+  return double(std::ranges::count_if(queries_, is_matched)) /
+         double(std::max<size_t>(1, queries_.size()));
 }
 
 bool OwnQueries::has_rewritten_query(const DigestInput& input) const {

@@ -37,6 +37,10 @@ class OwnQueries {
   bool are_visible(TimePoint now) const;
   // True if enough queries are known, and `rule` matches none.
   bool are_spared_by(const TrafficFilter& rule) const;
+  // Returns the fraction of the known queries that `rule` matches.
+  double compute_matched_fraction(const TrafficFilter& rule) const;
+  // Of the latest round with a query, or TimePoint::min().
+  TimePoint get_query_time() const { return query_time_; }
   // True if `input` differs from a known query only in what a NAT or a firewall rewrites.
   bool has_rewritten_query(const DigestInput& input) const;
 

@@ -43,9 +43,6 @@ std::map<uint16_t, ReflectedReplies> find_reflected_replies(const WeightedSample
     service.inputs.push_back(input);
     service.fraction += 1 / static_cast<double>(samples.samples.size());
   }
-  std::erase_if(replies, [](const auto& element) {
-    return element.second.inputs.size() < kMinGroupSampleCount;
-  });
   return replies;
 }
 

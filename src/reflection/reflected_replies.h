@@ -19,7 +19,7 @@ struct ReflectedReplies {
   double fraction = 0;  // Of all samples.
 };
 
-// Returns the replies by port, for each service with at least kMinGroupSampleCount of them.
+// Returns the replies by port.
 // `alerted_port` counts as a service too.
 std::map<uint16_t, ReflectedReplies> find_reflected_replies(const WeightedSamples& samples,
                                                             std::optional<uint16_t> alerted_port);

@@ -97,10 +97,20 @@ void ReflectionController::inherit_findings(const wire::IncidentFindings& findin
     get_lease_controller().inherit_lease(lease, report_time);
 }
 
+void ReflectionController::recall_entries(const Reflections& stored, const NormalTraffic& normal) {
+  for (const wire::Reflection& reflection : stored) {
+    if (RequestTracer* tracer = add_tracer(reflection.filter().destination_port())) {
+      tracer->record_profile(normal);
+      tracer->recall_entries(reflection);
+    }
+  }
+}
+
 void ReflectionController::record_samples(const WeightedSamples& samples,
                                           const NormalTraffic& normal) {
   for (const auto& [port, replies] :
        find_reflected_replies(samples, settings_.filter.source_port)) {
+    if (replies.inputs.size() < kMinGroupSampleCount && !tracers_.contains(port)) continue;
     if (RequestTracer* tracer = add_tracer(port)) tracer->record_replies(replies);
   }
   for (RequestTracer& tracer : tracers_ | std::views::values) tracer.record_profile(normal);
@@ -202,6 +212,7 @@ void ReflectionController::reconcile_limits() {
     }
   }
   if (!callbacks_.is_suspended()) leases_->send_orders(desired, !callbacks_.may_lack_close());
+  for (RequestTracer& tracer : tracers_ | std::views::values) tracer.schedule_round();
   // The end of either state has no callback.
   if (!desired.empty() && (callbacks_.is_suspended() || callbacks_.may_lack_close()))
     order_timer_ = loop_.schedule(kSuspendedOrderDelay, [this] { reconcile_limits(); });

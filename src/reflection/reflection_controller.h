@@ -9,6 +9,8 @@
 
 namespace bifrost {
 
+using Reflections = google::protobuf::RepeatedPtrField<wire::Reflection>;
+
 class ReflectionController {
  public:
   static constexpr size_t kMaxServiceCount = 8;
@@ -31,6 +33,8 @@ class ReflectionController {
   }
   void apply_settings();
   void inherit_findings(const wire::IncidentFindings& findings, TimePoint report_time);
+  // `stored` are from the event log, and may have entries of a driver whose report is lost.
+  void recall_entries(const Reflections& stored, const NormalTraffic& normal);
   // `samples` are labelled packets toward the victim.
   void record_samples(const WeightedSamples& samples, const NormalTraffic& normal);
   // `flood_time` is the latest sign of any flood of the incident.

@@ -99,7 +99,12 @@ void RequestEntries::record_outcome(const EntryContext& context) {
   record_counts(context);
   const bool has_samples = context.outcome.result->get_sample_count() > 0;
   std::map<LimitKey, wire::RequestRisk> confirmed;
-  std::erase_if(entries_, [](const auto& element) { return element.second.is_boundary(); });
+  std::erase_if(entries_, [&](const auto& element) {
+    const auto& [key, entry] = element;
+    return entry.is_boundary() &&
+           (!entry.is_active(now) || context.outcome.sampled_members.contains(key.link.asn) ||
+            context.outcome.result->find_member(entry.boundary_asn) != nullptr);
+  });
   if (has_samples) {
     const LinkConfirmer confirmer(context.window, {});
     for (const auto& [link, requests] : collect_link_requests(context.window)) {
@@ -182,6 +187,10 @@ std::map<LimitKey, wire::RequestRisk> RequestEntries::confirm_entries(
     if (key.rule.upper_layer_length && entry.is_active(context.now))
       known_lengths.insert(*key.rule.upper_layer_length);
   }
+  for (const auto& [key, expiry_time] : find_link_entries(recalled_keys_, link)) {
+    if (key.rule.upper_layer_length && expiry_time > context.now)
+      known_lengths.insert(*key.rule.upper_layer_length);
+  }
   std::vector<Requests> groups = group_by_length(requests, context.reflectors, known_lengths);
   const bool is_regular = !groups.empty();
   if (!is_regular && targets_reflectors(requests, context.reflectors)) groups = {requests};
@@ -259,6 +268,7 @@ RequestEntry* RequestEntries::add_entry(const LimitKey& key, TimePoint now) {
     if (oldest->second.is_active(now)) return nullptr;
     entries_.erase(oldest);
   }
+  recalled_keys_.erase(key);
   return &(entries_[key] = {.flood_time = now, .count_time = now});
 }
 
@@ -268,6 +278,16 @@ bool RequestEntries::inherit_entry(const LimitKey& key, RequestEntry entry, Time
   if (entry.risk == wire::REQUEST_RISK_SHARED_LINK) signs_[key.link].crossing_time = now;
   *added = std::move(entry);
   return true;
+}
+
+bool RequestEntries::recall_key(const LimitKey& key, TimePoint now) {
+  return !entries_.contains(key) && recalled_keys_.size() < kMaxEntryCount &&
+         recalled_keys_.try_emplace(key, now + kMaxUncountedTime).second;
+}
+
+bool RequestEntries::has_recalled_keys(TimePoint now) const {
+  return std::ranges::any_of(recalled_keys_ | std::views::values,
+                             [&](TimePoint expiry_time) { return expiry_time > now; });
 }
 
 // Requests of another length, and rewritten copies of the victim's queries, are real queries that

@@ -53,6 +53,11 @@ class RequestEntries {
   void record_outcome(const EntryContext& context);
   // Adds an entry that another driver has found. Returns false if it exists or there is no room.
   bool inherit_entry(const LimitKey& key, RequestEntry entry, TimePoint now);
+  // `key` was an entry of an earlier driver whose report is lost. For a while, the requests of its
+  // length on its link count as going to the reflectors. Returns false if it is known.
+  bool recall_key(const LimitKey& key, TimePoint now);
+  // True while a recalled key is no entry again.
+  bool has_recalled_keys(TimePoint now) const;
 
   const Entries& get_entries() const { return entries_; }
   // Returns the service's filter, and then the distinct rules of the active entries.
@@ -82,7 +87,8 @@ class RequestEntries {
 
   TrafficFilter filter_;
   Entries entries_;
-  std::map<DirectedLink, LinkSigns> signs_;  // Of the links with an entry.
+  std::map<LimitKey, TimePoint> recalled_keys_;  // With their expiry times.
+  std::map<DirectedLink, LinkSigns> signs_;      // Of the links with an entry.
 };
 
 }  // namespace bifrost

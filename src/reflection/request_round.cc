@@ -5,7 +5,6 @@
 #include "evidence/sample_graph.h"
 #include "incident/sampling/link_sample_request.h"
 #include "reflection/fair_samples.h"
-#include "reflection/source_responder.h"
 
 namespace bifrost {
 namespace {
@@ -17,6 +16,11 @@ constexpr size_t kMaxRemoteSampleCount = 1024;
 // Bounds the work that invented matches can cause.
 constexpr int kMaxUpstreamQueryCount = 16;
 
+bool is_silence(const MemberFailure& failure) {
+  return failure.reason == wire::FAILURE_REASON_TIMEOUT ||
+         failure.reason == wire::FAILURE_REASON_UNREACHABLE;
+}
+
 // The handlers of its outstanding requests own it.
 class RequestRound : public std::enable_shared_from_this<RequestRound> {
  public:
@@ -27,6 +31,7 @@ class RequestRound : public std::enable_shared_from_this<RequestRound> {
     spec_.traced_members.insert(environment.local_asn);
     std::erase_if(spec_.awaited_members,
                   [&](Asn asn) { return !spec_.sampled_members.contains(asn); });
+    pending_members_ = outcome_.silent_members = outcome_.sampled_members = spec_.sampled_members;
   }
 
   void request_samples() {
@@ -37,13 +42,14 @@ class RequestRound : public std::enable_shared_from_this<RequestRound> {
     *query.mutable_source() = to_wire(get_owned_prefix(spec_.filters.front()));
     *query.mutable_watch()->mutable_filter() = to_wire(spec_.filters.front());
     query.set_samples_all_links(true);
-    query.set_max_samples_per_link(kMaxOwnSourceSampleCount);
+    query.set_max_samples_per_link(spec_.max_sample_count);
     query.set_max_sample_age_ms(to_milliseconds(spec_.max_sample_age));
     environment_.requester.send_request(
         std::move(request),
         {.targets = {spec_.sampled_members.begin(), spec_.sampled_members.end()},
          .reference = {start_time_},
-         .timeout = kSourceSamplingTimeout},
+         .timeout = kSourceSamplingTimeout,
+         .on_no_route = std::bind_front(&RequestRound::stop_awaiting, shared_from_this())},
         std::bind_front(&RequestRound::handle_samples, shared_from_this()),
         std::bind_front(&RequestRound::handle_sampling_end, shared_from_this()));
   }
@@ -57,6 +63,8 @@ class RequestRound : public std::enable_shared_from_this<RequestRound> {
                             is_local ? kMaxOwnSourceSampleCount : kMaxSharedSourceSampleCount,
                             start_time_, loop_.now());
     outcome_.has_remote_samples |= !is_local && !samples.samples.empty();
+    outcome_.silent_members.erase(responder);
+    if (answer.query().is_sampling_incomplete()) partly_sampled_members_.insert(responder);
     if (result_) {
       if (!samples.samples.empty()) outcome_.late_members.insert(responder);
       return;
@@ -64,23 +72,30 @@ class RequestRound : public std::enable_shared_from_this<RequestRound> {
     // The trace reports the gap of a probe that has failed.
     if (!samples.samples.empty() || answer.query().is_sampling_incomplete())
       spec_.traced_members.insert(responder);
-    const bool was_ready = is_ready();
-    spec_.awaited_members.erase(responder);
     if (is_local) {
       own_samples_ = std::move(samples);
       outcome_.is_own_sampling_complete = !answer.query().is_sampling_incomplete();
     } else if (!samples.samples.empty()) {
       remote_samples_.push_back(std::move(samples));
     }
-    if (!was_ready && is_ready())
-      timer_ = loop_.schedule(kSampleCollectionDelay, [this] { start_trace(); });
+    stop_awaiting(responder);
   }
 
-  bool is_ready() const {
-    return own_samples_ && !remote_samples_.empty() && spec_.awaited_members.empty();
+  void stop_awaiting(Asn asn) {
+    pending_members_.erase(asn);
+    spec_.awaited_members.erase(asn);
+    if (result_ || !own_samples_ || !spec_.awaited_members.empty()) return;
+    if (pending_members_.empty()) {
+      timer_ = loop_.schedule(0s, [this] { start_trace(); });
+    } else if (!remote_samples_.empty() && !std::exchange(is_collecting_, true)) {
+      timer_ = loop_.schedule(kSampleCollectionDelay, [this] { start_trace(); });
+    }
   }
 
   void handle_sampling_end(std::vector<MemberFailure> failures) {
+    for (const MemberFailure& failure : failures) {
+      if (!is_silence(failure)) outcome_.silent_members.erase(failure.asn);
+    }
     sampling_failures_ = std::move(failures);
     is_sampling_ = false;
     if (!result_) return start_trace();
@@ -111,7 +126,8 @@ class RequestRound : public std::enable_shared_from_this<RequestRound> {
         {.incident_id = spec_.incident_id,
          .priority = spec_.priority,
          .filters = spec_.filters,
-         .members = std::move(members)},
+         .members = std::move(members),
+         .path_delays = spec_.path_delays},
         result_,
         std::bind_front(&RequestRound::handle_query_outcome, shared_from_this(), query_count_++));
   }
@@ -153,8 +169,13 @@ class RequestRound : public std::enable_shared_from_this<RequestRound> {
     std::map<Asn, UnreachedMember> unreached;
     for (const MemberFailure& failure : sampling_failures_)
       unreached[failure.asn] = {failure.asn, failure};
+    outcome_.incomplete_members = partly_sampled_members_;
     for (const auto& members : query_unreached_ | std::views::values) {
-      for (const UnreachedMember& member : members) unreached[member.asn] = member;
+      for (const UnreachedMember& member : members) {
+        unreached[member.asn] = member;
+        if (!member.failure || is_silence(*member.failure))
+          outcome_.incomplete_members.insert(member.asn);
+      }
     }
     const auto members = unreached | std::views::values;
     outcome_.unreached.assign(members.begin(), members.end());
@@ -171,6 +192,9 @@ class RequestRound : public std::enable_shared_from_this<RequestRound> {
   const std::function<void(const RequestOutcome&)> on_outcome_;
   const TimePoint start_time_ = loop_.now();
   bool is_sampling_ = true;
+  bool is_collecting_ = false;
+  std::set<Asn> pending_members_;  // Their samples are expected.
+  std::set<Asn> partly_sampled_members_;
   std::optional<SampleSet> own_samples_;
   std::vector<SampleSet> remote_samples_;
   std::vector<MemberFailure> sampling_failures_;

@@ -8,6 +8,7 @@
 
 #include "incident/sampling/query_round.h"
 #include "incident/scheduling/round_scheduler.h"
+#include "reflection/source_responder.h"
 
 namespace bifrost {
 
@@ -20,6 +21,8 @@ struct RequestRoundSpec {
   std::set<Asn> traced_members;   // Are asked even if they return no sample.
   std::set<Asn> awaited_members;  // The trace waits for their samples, if they are sampled.
   Duration max_sample_age{};
+  size_t max_sample_count = kMaxOwnSourceSampleCount;  // Of each member.
+  std::shared_ptr<PathDelayTable> path_delays = std::make_shared<PathDelayTable>();
 };
 
 struct RequestOutcome {
@@ -29,7 +32,11 @@ struct RequestOutcome {
   std::shared_ptr<const RoundResult> result;
   std::map<Asn, wire::EnforcementReport> reports;  // Of the answers since the previous outcome.
   std::vector<UnreachedMember> unreached;
-  std::set<Asn> late_members;  // They returned samples after the trace had begun.
+  std::set<Asn> sampled_members;  // As in the request, and the local one.
+  std::set<Asn> late_members;     // They returned samples after the trace had begun.
+  std::set<Asn> silent_members;   // Sampled, but neither answered nor rejected so far.
+  // Traced, but they have a gap or have failed to answer.
+  std::set<Asn> incomplete_members;
   bool has_remote_samples = false;
   bool is_own_sampling_complete = false;
   bool has_pending_query = false;  // The first outcome of a query further upstream is due.

@@ -1,11 +1,16 @@
-// Follows the requests of one reflected service. It searches for them, with a backoff, while their
-// replies flood the victim. While a link carries them, it checks that link's member every few
-// seconds, for its count and for the victim's own queries. Otherwise it has no timer.
+// Follows the requests of one reflected service, with rounds of four kinds:
+//   - A search looks for entries, with a backoff, while the replies flood the victim.
+//   - A check samples and counts the known entries every few seconds.
+//   - A retry asks the members at which a fault delays a rule, until that fault ends.
+//   - A route check looks the victim's queries up at the entries, if their rules would match them.
+// Without replies and requests, it has no timer.
 #pragma once
 
 #include "common/callback_guard.h"
 #include "incident/incident_settings.h"
 #include "reflection/request_entries.h"
+#include "reflection/retry_schedule.h"
+#include "reflection/search_scope.h"
 
 namespace bifrost {
 
@@ -22,7 +27,7 @@ class RequestTracer {
     const IncidentSettings& settings;
     const LeaseSet& leases;
     std::function<bool()> is_suspended;
-    std::function<bool()> is_overloaded;                    // Postpones a search, but not a check.
+    std::function<bool()> is_overloaded;                    // Postpones a search or a retry.
     std::function<void(const RequestOutcome&)> on_answers;  // Runs before the entries change.
     std::function<void()> on_change;
   };
@@ -35,11 +40,15 @@ class RequestTracer {
   // limits. `flood_time` is that of the whole incident.
   void record_limits(const DesiredLimits& limits, TimePoint flood_time);
   void inherit_findings(const wire::Reflection& findings, TimePoint report_time);
+  // Searches for the entries that the event log has and this tracer lacks, while any flood lasts.
+  void recall_entries(const wire::Reflection& stored);
   // Adopts a lease that this driver has not ordered.
   void adopt_lease(const LimitKey& key, const wire::LeaseStatus& status);
+  // Call after the entries or their leases have changed.
+  void schedule_round();
 
   // False while the replies have had no flood verdict.
-  bool has_started() const { return round_count_ > 0 || !get_entries().empty(); }
+  bool has_started() const { return reply_time_ != TimePoint::min() || !get_entries().empty(); }
   const RequestEntries::Entries& get_entries() const { return entries_.get_entries(); }
   // Sets every field but the entries.
   wire::Reflection build_findings() const;
@@ -48,11 +57,16 @@ class RequestTracer {
   std::set<Asn> list_entry_members() const;
   // True if an active entry that can get a rule has `risk`.
   bool has_active_risk(wire::RequestRisk risk) const;
-  std::set<Asn> select_searched_members() const;
-  std::optional<TimePoint> find_search_time(TimePoint now) const;
-  std::optional<TimePoint> find_check_time() const;
-  void schedule_round();
+  std::set<Asn> list_delayed_members() const;
+  // These return TimePoint::max() if no such round is needed.
+  TimePoint find_search_time(TimePoint now) const;
+  TimePoint find_check_time() const;
+  TimePoint find_retry_time() const;
+  TimePoint find_route_check_time() const;
+  bool may_search(TimePoint now);
   void start_round();
+  void add_search(RequestRoundSpec& spec);
+  void record_failures(const RequestOutcome& outcome);
   void handle_outcome(uint64_t round_number, const RequestOutcome& outcome);
   void record_path();
 
@@ -65,8 +79,9 @@ class RequestTracer {
   std::vector<DigestInput> reply_inputs_;  // A few of the latest ones.
   double reply_fraction_ = 0;
   TimePoint reply_time_ = TimePoint::min();  // The latest sign of their flood.
-  std::set<Asn> directed_members_;           // They host a reflector, or carry replies or requests.
+  SearchScope scope_;
 
+  const std::shared_ptr<PathDelayTable> path_delays_ = std::make_shared<PathDelayTable>();
   OwnQueries queries_;
   EvidenceWindow window_;
   RequestEntries entries_{filter_};
@@ -75,16 +90,19 @@ class RequestTracer {
 
   uint64_t round_count_ = 0;
   bool is_awaiting_round_ = false;
-  std::set<Asn> round_members_;
   TimePoint round_time_ = TimePoint::min();  // Of the latest round's start.
   Duration round_sample_duration_{};
   TimePoint search_time_ = TimePoint::min();  // Of the latest search's start.
   Duration search_delay_{};
-  Duration gap_check_delay_{};  // Between the checks while an entry has the risk of a gap.
+  std::optional<TimePoint> postponement_time_;  // When the first search first had to wait.
+  TimePoint check_time_ = TimePoint::min();     // Of the latest check's start.
+  RetrySchedule retries_;
+  std::set<Asn> failed_members_;            // Their faults may hide an entry.
+  TimePoint busy_time_ = TimePoint::min();  // Of the latest busy answer.
   std::set<Asn> late_members_;  // Their samples have missed a trace, so later rounds wait for them.
   bool has_late_samples_ = false;
   bool has_remote_samples_ = false;  // In any round so far.
-  std::optional<TimePoint> timer_time_;
+  TimePoint timer_time_ = TimePoint::max();
   Timer timer_;
   CallbackGuard guard_;
 };

@@ -50,6 +50,7 @@ struct PublishedState {
   std::map<Asn, std::shared_ptr<const PublishedPrefixes>> prefixes;
   std::multimap<Asn, KeyUpdate> keys;  // A member's revocation follows its addition.
   std::shared_ptr<const PublishedSummary> summary;
+  bool is_incomplete = false;  // The manager is catching up, and its disk may be old or empty.
 };
 
 }  // namespace bifrost

@@ -137,6 +137,7 @@ MonitoredPrefixes Roster::list_monitored_prefixes(Asn local_asn) const {
 Roster Roster::add_published_state(const PublishedState& state) const {
   Roster roster = *this;
   roster.published_summary_ = state.summary;
+  roster.is_incomplete_ = state.is_incomplete;
   for (const auto& [asn, prefixes] : state.prefixes) {
     if (const auto index = find_index(asn)) roster.members_[*index].published = prefixes;
   }
@@ -168,7 +169,7 @@ void RosterHolder::set_published_state(PublishedState state) {
 }
 
 void RosterHolder::update_roster(bool has_new_base) {
-  roster_ = published_.prefixes.empty() && published_.keys.empty()
+  roster_ = published_.prefixes.empty() && published_.keys.empty() && !published_.is_incomplete
                 ? base_
                 : std::make_shared<const Roster>(base_->add_published_state(published_));
   for (const Handler& handler : handlers_) {

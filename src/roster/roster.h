@@ -77,6 +77,8 @@ class Roster {
   // Fails with kUnavailable unless `manager` is listed. No node accepts messages from another one.
   Result<> check_membership(const NodeId& manager) const;
   bool may_protect(Asn asn, const Prefix& destination) const;
+  // True if may_protect() can still be false for a prefix that `asn` has published.
+  bool may_lack_prefixes(Asn asn) const { return is_incomplete_ && find_member(asn) != nullptr; }
   // True if `asn` may protect `prefix` and no other member may protect any part of it.
   bool is_sole_protector(Asn asn, const Prefix& prefix) const;
   // True if `asn` may sample, trace and limit the packets from `source`: it may protect that
@@ -101,6 +103,7 @@ class Roster {
   std::vector<Member> members_;
   std::vector<Asn> pending_asns_;
   std::shared_ptr<const PublishedSummary> published_summary_;
+  bool is_incomplete_ = false;
 };
 
 using JoinVersions = std::map<Asn, uint64_t>;  // The roster version that added each member.

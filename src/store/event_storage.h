@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -48,6 +49,12 @@ class EventStorage : public RegisterStorage {
   virtual Result<> mark_verified() = 0;
   // Of the event that has `later_count` events after it; 0 if there is none.
   virtual Result<uint64_t> find_logical_time(size_t later_count) = 0;
+
+  // Returns a logical time that no event exceeds whose get_record_unix_ms() is at most `unix_ms`.
+  // Absent after a step of indexing; then call it again.
+  virtual Result<std::optional<uint64_t>> bound_logical_time(int64_t /*unix_ms*/) {
+    return std::optional<uint64_t>(INT64_MAX);
+  }
 
   // Visits the events with a higher logical time, in EventOrder.
   virtual Result<> scan_after(uint64_t logical_time, const EventVisitor& visitor) = 0;

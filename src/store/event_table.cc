@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/metrics.h"
+#include "common/record_time.h"
 
 namespace bifrost {
 
@@ -36,8 +38,26 @@ constexpr const char* kArchiveSchema = R"(
     first_logical_time INTEGER NOT NULL,
     last_logical_time INTEGER NOT NULL
   ) STRICT;
+  CREATE TABLE IF NOT EXISTS archive_times (
+    writer_id INTEGER NOT NULL,
+    first_sequence INTEGER NOT NULL,
+    min_unix_ms INTEGER NOT NULL
+  ) STRICT;
   PRAGMA user_version = 2;
 )";
+
+// A malformed event has the lowest time, so that no search skips it without an error.
+int64_t read_record_unix_ms(std::string_view bytes) {
+  wire::Event event;
+  return parse_message(bytes, event) ? get_record_unix_ms(event) : INT64_MIN;
+}
+
+int64_t find_min_unix_ms(const wire::ArchivedEvents& content) {
+  int64_t unix_ms = INT64_MAX;
+  for (const std::string& bytes : content.events())
+    unix_ms = std::min(unix_ms, read_record_unix_ms(bytes));
+  return unix_ms;
+}
 
 EventRange make_forward_range(uint64_t logical_time) {
   return {"WHERE logical_time > ? ORDER BY logical_time, writer_id",
@@ -78,6 +98,10 @@ Result<> EventTable::open_table(bool has_archive) {
 Result<> EventTable::write_events(std::span<const wire::Event> events,
                                   const std::function<Result<>()>& update_other_tables) {
   database_.set_journal_mode();
+  for (const wire::Event& event : events) {
+    if (min_database_unix_ms_ > get_record_unix_ms(event))
+      min_database_unix_ms_ = get_record_unix_ms(event);
+  }
   if (Result<> result =
           database_.end_transaction(insert_events(events).and_then(update_other_tables));
       !result) {
@@ -98,6 +122,37 @@ Result<uint64_t> EventTable::find_logical_time(size_t later_count) {
     return later_count-- > 0;
   }));
   return logical_time;
+}
+
+Result<std::optional<uint64_t>> EventTable::bound_logical_time(int64_t unix_ms) {
+  if (!min_database_unix_ms_) BIFROST_TRY(index_database());
+  if (min_database_unix_ms_ <= unix_ms) return std::optional<uint64_t>(INT64_MAX);
+  uint64_t logical_time = 0;
+  for (const ArchiveFile& file : archive_files_ | std::views::reverse) {
+    if (file.last_logical_time <= logical_time) continue;
+    const auto min_unix_ms = min_file_unix_ms_.find({file.writer_id, file.first_sequence});
+    // The search reports an unreadable file if it needs it.
+    if (min_unix_ms == min_file_unix_ms_.end() && index_file(file)) return std::nullopt;
+    if (min_unix_ms == min_file_unix_ms_.end() || min_unix_ms->second <= unix_ms)
+      logical_time = file.last_logical_time;
+  }
+  return logical_time;
+}
+
+Result<> EventTable::index_database() {
+  int64_t unix_ms = INT64_MAX;
+  BIFROST_TRY(scan_database(make_backward_range({}), [&](const SerializedEvent& event) {
+    unix_ms = std::min(unix_ms, read_record_unix_ms(event.bytes));
+    return true;
+  }));
+  min_database_unix_ms_ = unix_ms;
+  return {};
+}
+
+Result<> EventTable::index_file(const ArchiveFile& file) {
+  BIFROST_ASSIGN(const auto content, archive_.read_events(file));
+  min_file_unix_ms_[{file.writer_id, file.first_sequence}] = find_min_unix_ms(*content);
+  return {};
 }
 
 Result<> EventTable::scan_after(uint64_t logical_time, const EventVisitor& visitor) {
@@ -200,6 +255,13 @@ Result<> EventTable::read_archive_files() {
     archive_files_.push_back({get_integer(row, 0), get_integer(row, 1), get_integer(row, 2),
                               get_integer(row, 3), get_integer(row, 4)});
   }
+  BIFROST_TRY(database_.check_status(status, SQLITE_DONE));
+  if (!database_.has_table("archive_times")) return {};
+  BIFROST_ASSIGN(const SqliteStatement times, database_.prepare("SELECT * FROM archive_times", {}));
+  while ((status = sqlite3_step(times.get())) == SQLITE_ROW) {
+    min_file_unix_ms_[{get_integer(times, 0), get_integer(times, 1)}] =
+        static_cast<int64_t>(get_integer(times, 2));
+  }
   return database_.check_status(status, SQLITE_DONE);
 }
 
@@ -244,14 +306,20 @@ Result<> EventTable::archive_oldest_events(uint64_t writer_id) {
     return byte_count < options_.max_file_bytes;
   }));
   BIFROST_TRY(archive_.write_events(file, content));
-  BIFROST_TRY(database_.end_transaction(replace_rows(file)));
+  const int64_t min_unix_ms = find_min_unix_ms(content);
+  BIFROST_TRY(database_.end_transaction(replace_rows(file, min_unix_ms)));
+  min_file_unix_ms_[{file.writer_id, file.first_sequence}] = min_unix_ms;
+  min_database_unix_ms_.reset();
   archive_files_.push_back(file);
   event_byte_count_ -= byte_count;
   return {};
 }
 
-Result<> EventTable::replace_rows(const ArchiveFile& file) {
+Result<> EventTable::replace_rows(const ArchiveFile& file, int64_t min_unix_ms) {
   BIFROST_TRY(database_.execute(kArchiveSchema));
+  BIFROST_TRY(
+      database_.execute("INSERT INTO archive_times VALUES (?, ?, ?)",
+                        {file.writer_id, file.first_sequence, static_cast<uint64_t>(min_unix_ms)}));
   BIFROST_TRY(database_.execute("INSERT INTO archive_files VALUES (?, ?, ?, ?, ?)",
                                 {file.writer_id, file.first_sequence, file.last_sequence,
                                  file.first_logical_time, file.last_logical_time}));

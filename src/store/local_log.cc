@@ -368,6 +368,16 @@ void LocalLog::read_backward(EventOrder end, size_t max_count, EventPredicate pr
       std::make_shared<Search>(end, max_count, std::move(predicate), std::move(on_done)));
 }
 
+void LocalLog::find_search_end(int64_t unix_ms, SearchEndCallback on_done) {
+  const auto bound = std::make_shared<Result<std::optional<uint64_t>>>();
+  loop_.run_blocking([=, this] { *bound = storage_.bound_logical_time(unix_ms); },
+                     [=, this, on_done = std::move(on_done)] {
+                       if (!*bound) return on_done(tl::unexpected(bound->error()));
+                       if (!**bound) return find_search_end(unix_ms, on_done);
+                       on_done(EventOrder{std::min<uint64_t>(***bound + 1, INT64_MAX)});
+                     });
+}
+
 void LocalLog::continue_search(const std::shared_ptr<Search>& search) {
   run_read(
       [this, search](std::vector<wire::Event>& events) {

@@ -67,6 +67,9 @@ class LocalLog {
   // Reads up to `max_count` events before `end` that satisfy `predicate`, newest first.
   void read_backward(EventOrder end, size_t max_count, EventPredicate predicate,
                      ReadCallback on_done);
+  // Finds an `end` for read_backward() that precedes no event recorded up to `unix_ms`.
+  using SearchEndCallback = std::function<void(Result<EventOrder> end)>;
+  void find_search_end(int64_t unix_ms, SearchEndCallback on_done);
 
   // See EventStorage. is_verified() blocks; call it before the loop runs.
   bool is_verified() { return storage_.is_verified(); }

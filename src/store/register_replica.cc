@@ -17,6 +17,8 @@ constexpr Duration kQuorumTimeout = 2s;
 constexpr Duration kLocalWriteTimeout = 10s;
 constexpr Duration kSlowPeerDiskTimeout = 1s;
 constexpr Duration kRegisterPollInterval = 50ms;
+// A node's write error may predate a request, so it counts only after that node has retried.
+constexpr Duration kWriteErrorDelay = kRegisterRetryInterval + 150ms;
 // One batch at a time is in flight, so a catch-up delays other messages by at most this much.
 constexpr size_t kMaxRegisterBatchBytes = 256 << 10;
 
@@ -173,7 +175,19 @@ void RegisterReplica::notify_subscribers(const std::vector<std::string>& keys) {
 void RegisterReplica::add_request(bool is_write, std::function<void(WriteOutcome)> on_done) {
   requests_.push_back({is_write, message_number_ + 1, map_.get_change_number(), loop_.now(),
                        loop_.now() + kQuorumTimeout, std::move(on_done)});
-  for (auto& [peer, connection] : connections_) connection.needs_reply = true;
+  const std::vector<NodeId> voters = list_voters();
+  const auto is_readable_manager = [&](const NodeId& voter) {
+    if (voter == transport_.get_local_node()) return is_caught_up_;
+    const auto entry = connections_.find(voter);
+    const auto status = transport_.get_peer_status(voter);
+    return voter.role == Role::kManager && entry != connections_.end() &&
+           entry->second.is_peer_caught_up && status && status->is_responsive;
+  };
+  // Each request to the API reads. make_progress() asks the enforcers if a manager is late.
+  const bool omits_enforcers = !is_write && std::ranges::count_if(voters, is_readable_manager) >=
+                                                get_majority(voters.size());
+  for (auto& [peer, connection] : connections_)
+    connection.needs_reply |= !omits_enforcers || peer.role == Role::kManager;
   schedule_progress();
 }
 
@@ -286,6 +300,13 @@ void RegisterReplica::make_progress() {
   is_progress_scheduled_ = false;
   writer_.start_write();
   update_catch_up();
+  for (const Request& request : requests_) {
+    if (loop_.now() < request.start_time + kRegisterPollInterval) break;
+    for (auto& [peer, connection] : connections_) {
+      connection.needs_reply |= !request.is_write && peer.role != Role::kManager &&
+                                connection.peer_read_number < request.first_number;
+    }
+  }
   bool has_unsent_message = false;
   for (auto& [peer, connection] : connections_) has_unsent_message |= !send_sync(peer, connection);
   complete_requests();
@@ -379,9 +400,10 @@ uint64_t RegisterReplica::add_missing_registers(const Connection& connection,
 }
 
 RegisterReplica::Vote RegisterReplica::get_vote(const Request& request, const NodeId& voter) const {
+  const bool is_error_final = loop_.now() >= request.start_time + kWriteErrorDelay;
   if (voter == transport_.get_local_node()) {
     if (request.is_write && writer_.get_stored_number() < request.change_number) {
-      return get_write_error() ? Vote::kMissing : Vote::kPending;
+      return get_write_error() && is_error_final ? Vote::kMissing : Vote::kPending;
     }
     return is_caught_up_ ? Vote::kCounted : Vote::kMissing;
   }
@@ -398,7 +420,7 @@ RegisterReplica::Vote RegisterReplica::get_vote(const Request& request, const No
     return request.is_write || (status && status->is_responsive) ? Vote::kPending : Vote::kMissing;
   }
   if (request.is_write && connection.peer_stored_number < request.first_number) {
-    return connection.has_peer_write_error ? Vote::kMissing : Vote::kPending;
+    return connection.has_peer_write_error && is_error_final ? Vote::kMissing : Vote::kPending;
   }
   if (connection.is_peer_caught_up) return Vote::kCounted;
   return is_joining ? Vote::kPending : Vote::kMissing;

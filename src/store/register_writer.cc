@@ -5,11 +5,6 @@
 #include "common/fault_counter.h"
 
 namespace bifrost {
-namespace {
-
-constexpr Duration kRegisterRetryInterval = 250ms;
-
-}  // namespace
 
 RegisterWriteFunction make_register_write_function(RegisterStorage& storage,
                                                    BlockingExecutor executor) {

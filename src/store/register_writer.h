@@ -10,6 +10,8 @@
 
 namespace bifrost {
 
+inline constexpr Duration kRegisterRetryInterval = 250ms;
+
 // Stores `update` off the loop's thread. `on_done` runs on the loop, after the call.
 using RegisterWriteFunction =
     std::function<void(RegisterUpdate update, std::function<void(const Result<>&)> on_done)>;

@@ -54,6 +54,9 @@ class ReplicatedLog final : public EventLog {
                      LocalLog::ReadCallback on_done) {
     local_log_.read_backward(end, max_count, std::move(predicate), std::move(on_done));
   }
+  void find_search_end(int64_t unix_ms, LocalLog::SearchEndCallback on_done) {
+    local_log_.find_search_end(unix_ms, std::move(on_done));
+  }
 
  private:
   // Describes one connection, and is reset with it.

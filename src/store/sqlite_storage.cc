@@ -117,6 +117,10 @@ class SqliteStorage final : public EventStorage {
     return events_.find_logical_time(later_count);
   }
 
+  Result<std::optional<uint64_t>> bound_logical_time(int64_t unix_ms) override {
+    return events_.bound_logical_time(unix_ms);
+  }
+
   Result<> scan_after(uint64_t logical_time, const EventVisitor& visitor) override {
     return events_.scan_after(logical_time, visitor);
   }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/bounded_message.h"
 #include "common/fault_counter.h"
 #include "trace/origin_request.h"
 #include "trace/relayed_request.h"
@@ -181,17 +180,48 @@ void DelegationService::handle_delegation(const NodeId& sender, wire::Delegation
                       {.reason = wire::FAILURE_REASON_TIMEOUT, .detail = "deadline has passed"});
     return;
   }
-  if (should_shed(delegation, wait, deadline)) {
-    static auto& shed_count =
-        get_counter("requests_shed_total", "Queries refused for lack of CPU time.");
-    shed_count.Increment();
-    reject_delegation(sender, delegation,
-                      {.reason = wire::FAILURE_REASON_BUSY,
-                       .retry_after = kOverloadRetryDelay,
-                       .detail = fmt::format("it has waited for {} ms", to_milliseconds(wait))});
-    return;
-  }
-  Result<VerifiedRequest> request = verify_delegation(delegation, *status);
+  if (can_reply && shedder_.defer_delegation(sender, delegation, wait, deadline)) return;
+  start_delegation(sender, delegation, *status, can_reply, wait > LoadShedder::kMaxPromptWait);
+}
+
+LoadShedder::Callbacks DelegationService::make_shedder_callbacks() {
+  return {.on_admitted =
+              [this](LoadShedder::QueuedDelegation& entry) {
+                if (const auto status = context_.transport.get_peer_status(entry.sender))
+                  start_delegation(entry.sender, entry.delegation, *status, true, true);
+              },
+          .on_refused =
+              [this](const LoadShedder::QueuedDelegation& entry) {
+                static auto& shed_count =
+                    get_counter("requests_shed_total", "Requests refused for lack of CPU time.");
+                shed_count.Increment();
+                const Duration wait = context_.loop.now() - entry.wait_start;
+                reject_delegation(
+                    entry.sender, entry.delegation,
+                    {.reason = wire::FAILURE_REASON_BUSY,
+                     .retry_after = kOverloadRetryDelay,
+                     .detail = fmt::format("it has waited for {} ms", to_milliseconds(wait))});
+              },
+          .on_waiting = std::bind_front(&DelegationService::send_progress, this)};
+}
+
+// Without this, the sender would take this manager for frozen, and hedge the delegation.
+void DelegationService::send_progress(const LoadShedder::QueuedDelegation& entry) {
+  const TimePoint now = context_.loop.now();
+  TimePoint& progress_time = context_.progress_times.try_emplace(entry.sender, now).first->second;
+  if (progress_time > now) return;
+  wire::Envelope message;
+  wire::DelegationReply& reply = *message.mutable_delegation_reply();
+  reply.set_delegation_id(entry.delegation.delegation_id());
+  *reply.mutable_queue_report() = context_.queue_delays.make_report();
+  progress_time = now + get_progress_interval(reply.queue_report());
+  context_.transport.send(entry.sender, message);
+}
+
+void DelegationService::start_delegation(const NodeId& sender, wire::Delegation& delegation,
+                                         const PeerStatus& sender_status, bool can_reply,
+                                         bool has_backlog) {
+  Result<VerifiedRequest> request = verify_delegation(delegation, sender_status);
   if (!request) {
     reject_delegation(sender, delegation,
                       {.reason = wire::FAILURE_REASON_REFUSED, .detail = request.error().message});
@@ -205,7 +235,7 @@ void DelegationService::handle_delegation(const NodeId& sender, wire::Delegation
   }
   if (!can_reply && !request->request->has_order()) return;
   request->sender = sender.asn;
-  request->is_in_burst = wait > LoadShedder::kMinRefusedWait;
+  request->is_in_burst = has_backlog;
   shedder_.record_request(*request->request, request->origin);
 
   const auto charge = charge_relay_memory(*request, estimate_relayed_bytes(delegation));
@@ -234,15 +264,6 @@ Duration DelegationService::measure_wait(const wire::QueueReport& report,
   return std::min(context_.loop.now() - sender_status.to_local_time(report.sent_ns()) -
                       2 * sender_status.clock_error,
                   context_.loop.get_busy_duration());
-}
-
-bool DelegationService::should_shed(const wire::Delegation& delegation, Duration wait,
-                                    TimePoint deadline) const {
-  wire::Request request;
-  return wait > LoadShedder::kMinRefusedWait &&
-         parse_bounded_message(delegation.request().payload(), request) &&
-         shedder_.should_refuse(request, {delegation.request().signer_asn()}, wait,
-                                std::min(deadline - context_.loop.now(), kMaxRequestTimeout));
 }
 
 // Returns null if the memory is full. Otherwise the charge lasts as long as the result.
@@ -276,6 +297,7 @@ void DelegationService::handle_reply(const NodeId& sender, wire::DelegationReply
   }
   const auto status = context_.transport.get_peer_status(sender);
   if (status && reply.has_queue_report()) {
+    shedder_.record_wait(measure_wait(reply.queue_report(), *status));
     context_.queue_delays.record_report(sender.asn, *status, reply.queue_report());
   }
   const auto task = context_.tasks.find(reply.delegation_id());
@@ -285,6 +307,7 @@ void DelegationService::handle_reply(const NodeId& sender, wire::DelegationReply
 void DelegationService::handle_disconnection(const NodeId& peer) {
   context_.neighbors.remove_peer(peer);
   context_.progress_times.erase(peer);
+  shedder_.remove_sender(peer);
   // A copy, because each task removes the failed delegation and adds its replacements.
   for (const auto& [delegation_id, task] : std::map(context_.tasks)) {
     task->handle_disconnection(peer, delegation_id);

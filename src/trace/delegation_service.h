@@ -59,7 +59,10 @@ class DelegationService final : public Requester {
   Result<VerifiedRequest> verify_delegation(const wire::Delegation& delegation,
                                             const PeerStatus& sender_status) const;
   Duration measure_wait(const wire::QueueReport& report, const PeerStatus& sender_status) const;
-  bool should_shed(const wire::Delegation& delegation, Duration wait, TimePoint deadline) const;
+  LoadShedder::Callbacks make_shedder_callbacks();
+  void send_progress(const LoadShedder::QueuedDelegation& entry);
+  void start_delegation(const NodeId& sender, wire::Delegation& delegation,
+                        const PeerStatus& sender_status, bool can_reply, bool has_backlog);
   std::shared_ptr<void> charge_relay_memory(const VerifiedRequest& request, size_t byte_count);
   void reject_delegation(const NodeId& sender, const wire::Delegation& delegation,
                          const MemberFailure& cause);
@@ -71,7 +74,7 @@ class DelegationService final : public Requester {
   DelegationContext context_;
   std::array<RelayUsage, wire::Priority_ARRAYSIZE> relay_usages_;
   MatchForwarder forwarder_{context_};
-  LoadShedder shedder_{context_.loop};
+  LoadShedder shedder_{context_.loop, make_shedder_callbacks()};
   LocalResponder responder_;
   SurveyService surveys_{context_, signer_};
   uint64_t clock_id_ = 0;  // A part of the first request_id.

@@ -19,10 +19,15 @@ constexpr size_t kMaxSmallRequestBytes = 10'000;
 // therefore repeated for this many round trips, each plus kPingDelay.
 constexpr int kRepeatedPingCount = 8;
 
+// A periodic count report or a renewal. It has seconds to spare, and is most of a steady load.
+bool is_routine_order(const VerifiedRequest& request) {
+  return request.request->has_order() && request.request->priority() == wire::PRIORITY_LATER_ROUND;
+}
+
 // In a burst, pings and their checks would cause more wakeups than the queries do.
 bool is_urgent(const VerifiedRequest& request) {
   return request.priority <= wire::PRIORITY_FIRST_ROUND && !follows_matches(request) &&
-         !request.is_in_burst;
+         !request.is_in_burst && !is_routine_order(request);
 }
 
 bool is_large(const wire::Envelope& envelope) {
@@ -262,10 +267,10 @@ void DelegationTask::fail_if_unassigned(MemberFailure failure) {
 }
 
 // A neighbor reports a timeout only at the deadline, when a retry is useless.
-bool DelegationTask::can_retry_after(wire::FailureReason reason) {
-  if (follows_matches(request_) || reason == wire::FAILURE_REASON_TIMEOUT) return false;
-  return reason != wire::FAILURE_REASON_BUSY ||
-         (request_.priority != wire::PRIORITY_TRACE && context_.replica_budget.try_spend());
+bool DelegationTask::can_retry_after(const MemberFailure& failure) {
+  if (follows_matches(request_) || failure.reason == wire::FAILURE_REASON_TIMEOUT) return false;
+  return failure.reason != wire::FAILURE_REASON_BUSY ||
+         (!is_final_refusal(request_, failure) && context_.replica_budget.try_spend());
 }
 
 void DelegationTask::handle_reply(const NodeId& peer, wire::DelegationReply& reply) {
@@ -314,7 +319,7 @@ void DelegationTask::handle_outcomes(Branch& branch, wire::DelegationReply& repl
     const auto next_hop = routes_.get_second_hop(failure.asn);
     const bool is_replica_failure =
         failure.asn == neighbor || (next_hop && branch.failed_next_hops.contains(*next_hop));
-    if (is_replica_failure && can_retry_after(failure.reason)) retried.push_back(failure.asn);
+    if (is_replica_failure && can_retry_after(failure)) retried.push_back(failure.asn);
   }
   if (!retried.empty()) send_to_member(neighbor, retried, branch.tried_peers);
   for (const wire::Failure& message : reply.failures()) fail_if_unassigned(from_wire(message));
@@ -346,7 +351,7 @@ void DelegationTask::fail_branch(uint64_t delegation_id, const MemberFailure& ca
     context_.neighbors.record_overload(branch.peer);
     exclude_overloaded_replicas(neighbor, branch.tried_peers);
   }
-  if (can_retry_after(cause.reason)) send_to_member(neighbor, targets, branch.tried_peers);
+  if (can_retry_after(cause)) send_to_member(neighbor, targets, branch.tried_peers);
   for (const Asn asn : targets) fail_if_unassigned({asn, cause.reason, cause.retry_after});
 }
 
@@ -363,7 +368,7 @@ void DelegationTask::erase_branch(uint64_t delegation_id) {
 }
 
 Duration DelegationTask::get_check_interval() const {
-  if (is_deferred_survey(request_))
+  if (is_deferred_survey(request_) || is_routine_order(request_))
     return context_.queue_delays.scale_interval(2 * kProgressInterval);
   const TimePoint now = context_.loop.now();
   const bool needs_fast_check = std::ranges::any_of(

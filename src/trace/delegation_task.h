@@ -36,6 +36,13 @@ inline bool is_deferred_survey(const VerifiedRequest& request) {
   return request.request->query().is_survey() && request.priority == wire::PRIORITY_LATER_ROUND;
 }
 
+// A trace's origin slows down when a member's capacity for traces is full. A manager that lacks CPU
+// time may be the only one, so its refusal is retried like that of any other request.
+inline bool is_final_refusal(const VerifiedRequest& request, const MemberFailure& failure) {
+  return request.priority == wire::PRIORITY_TRACE && failure.reason == wire::FAILURE_REASON_BUSY &&
+         !shows_overload(failure);
+}
+
 class DelegationTask {
  public:
   // None may destroy a task.
@@ -100,7 +107,7 @@ class DelegationTask {
   bool release_target(Branch& branch, Asn asn);
   bool is_unassigned(Asn asn) const;
   void fail_if_unassigned(MemberFailure failure);
-  bool can_retry_after(wire::FailureReason reason);
+  bool can_retry_after(const MemberFailure& failure);
   void fail_branch(uint64_t delegation_id, const MemberFailure& cause);
   void exclude_overloaded_replicas(Asn neighbor, std::set<NodeId>& excluded) const;
   void erase_branch(uint64_t delegation_id);

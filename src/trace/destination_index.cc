@@ -169,10 +169,13 @@ TimePoint DestinationIndex::find_eviction_time() {
   return std::prev(bucket)->end + 1ns;
 }
 
+std::vector<CoverageGap> DestinationIndex::list_gaps(const QueryScope& scope) const {
+  return coverage_.get_gaps(scope.start, scope.end + kMaxPathDelay);
+}
+
 DestinationIndex::Verdict DestinationIndex::check_scope(const QueryScope& scope) const {
-  if (has_traffic(scope) || !coverage_.get_gaps(scope.start, scope.end + kMaxPathDelay).empty()) {
+  if (has_traffic(scope) || (!scope.ignores_gaps && !list_gaps(scope).empty()))
     return Verdict::kPossible;
-  }
   const bool is_covered =
       covered_start_ <= scope.traffic_start && scope.end - scope.max_summary_age <= covered_end_;
   return is_covered ? Verdict::kAbsent : Verdict::kUncovered;
@@ -201,7 +204,8 @@ void DestinationIndex::add_summary(const wire::SummaryResponse& summary, TimePoi
     add_to_union(bucket);
   }
   for (const wire::Gap& gap : summary.gaps()) {
-    coverage_.add_gap({.start = to_time(gap.start_age_ms()), .end = to_time(gap.end_age_ms())});
+    coverage_.add_gap({gap.reason(), to_time(gap.start_age_ms()), to_time(gap.end_age_ms()),
+                       gap.lost_fraction()});
   }
 
   const TimePoint expiry = std::max(reference - kBucketLifetime, find_eviction_time());

@@ -24,6 +24,7 @@ struct QueryScope {
   TimePoint end;
   TimePoint traffic_start;     // Traffic since this time matters too, for a watch's rates.
   Duration max_summary_age{};  // Summaries that end this long before `end` suffice.
+  bool ignores_gaps = false;   // The caller reports them. See DestinationIndex::list_gaps().
 };
 
 // `query` is valid. Returns nullopt if it watches too many addresses for a summary to exclude.
@@ -44,6 +45,8 @@ class DestinationIndex {
   };
 
   Verdict check_scope(const QueryScope& scope) const;
+  // Of both directions, widened as in wire::SummaryResponse.
+  std::vector<CoverageGap> list_gaps(const QueryScope& scope) const;
 
   TimePoint get_covered_end() const { return covered_end_; }
   // Returns where a summary must start for the index to cover everything from `start`.

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include "common/bounded_message.h"
+#include "trace/requester.h"
 #include "trace/validation.h"
 
 namespace bifrost {
@@ -9,12 +11,39 @@ namespace {
 
 // A query and its answers wait at about this many managers.
 constexpr int kQueueCountPerQuery = 8;
-// For this long after a query, each lower class may wait only half as long as the one above it.
-constexpr Duration kClassPrecedenceTime = 2s;
+// Upkeep concerns incidents that were admitted, so it is refused only once it would be too late.
+constexpr int kQueueCountPerUpkeep = 2;
+// A manager that its own incidents keep busy still spends this part of its time on the queue.
+constexpr int kReservedTimeDivisor = 8;
+constexpr Duration kMaxReservedTime = 100ms;
+constexpr Duration kQueueCheckInterval = 50ms;
+constexpr size_t kMaxDeferredBytes = 64 << 20;
+constexpr size_t kDeferredEntryBytes = 512;
 // An incident draws a new rank this often, so that none is refused for a whole overload.
 constexpr Duration kRankLifetime = 16s;
 constexpr Duration kOriginCountInterval = 2s;
 constexpr size_t kMinDominantCount = 16;
+
+// In order of precedence. The members that are known to hold leases get closes of their own, which
+// are upkeep, like new limits, count reports and queries for counts.
+enum class RequestClass { kUpkeep, kFirstRound, kSurvey, kLaterRound, kBroadcastClose, kTrace };
+
+// Absent for a renewal.
+std::optional<RequestClass> classify_request(const wire::Request& request) {
+  const wire::Order& order = request.order();
+  if (!order.limits().empty() &&
+      std::ranges::none_of(order.limits(), &wire::LimitOrder::has_evidence)) {
+    return std::nullopt;
+  }
+  if (order.close_incident() && order.target_asn() == 0) return RequestClass::kBroadcastClose;
+  const wire::Query& query = request.query();
+  if (query.samples_all_links() || !query.sampled_links().empty()) return RequestClass::kLaterRound;
+  if (query.samples().ages_ms().empty()) return RequestClass::kUpkeep;
+  const wire::Priority priority = get_effective_priority(request);
+  if (priority == wire::PRIORITY_TRACE) return RequestClass::kTrace;
+  if (priority == wire::PRIORITY_LATER_ROUND) return RequestClass::kLaterRound;
+  return query.is_survey() ? RequestClass::kSurvey : RequestClass::kFirstRound;
+}
 
 // Returns a number in [0, 1).
 double compute_rank(const wire::Request& request, Asn origin) {
@@ -27,30 +56,95 @@ double compute_rank(const wire::Request& request, Asn origin) {
 
 }  // namespace
 
-std::optional<LoadShedder::QueryClass> LoadShedder::classify_request(const wire::Request& request) {
-  const wire::Query& query = request.query();
-  if (query.samples_all_links() || !query.sampled_links().empty()) return QueryClass::kLaterRound;
-  if (query.samples().ages_ms().empty()) return std::nullopt;
-  const wire::Priority priority = get_effective_priority(request);
-  if (priority == wire::PRIORITY_TRACE) return QueryClass::kTrace;
-  if (priority == wire::PRIORITY_LATER_ROUND) return QueryClass::kLaterRound;
-  return query.is_survey() ? QueryClass::kSurvey : QueryClass::kFirstRound;
+bool LoadShedder::defer_delegation(const NodeId& sender, wire::Delegation& delegation,
+                                   Duration wait, TimePoint deadline) {
+  if (queue_.empty()) has_socket_backlog_ = false;
+  record_wait(wait);
+  if (queue_.empty() && !has_socket_backlog_) return false;
+  wire::Request request;
+  if (!parse_bounded_message(delegation.request().payload(), request)) return false;
+  const std::optional<RequestClass> request_class = classify_request(request);
+  if (!request_class) return false;
+
+  const Asn origin{delegation.request().signer_asn()};
+  // An origin chooses its incidents' identifiers, and so their ranks.
+  const double key = int(*request_class) + compute_rank(request, origin) + int(is_dominant(origin));
+  const TimePoint now = loop_.now();
+  const TimePoint wait_start = now - std::max<Duration>(wait, 0s);
+  const Duration timeout = std::min(deadline, now + kMaxRequestTimeout) - wait_start;
+  const int queue_count =
+      request_class == RequestClass::kUpkeep ? kQueueCountPerUpkeep : kQueueCountPerQuery;
+  // A repeated number takes 1 byte on the wire, and 4 in memory.
+  const size_t byte_count = kDeferredEntryBytes + 4 * delegation.ByteSizeLong() -
+                            3 * delegation.request().payload().size();
+  Entry entry{{sender, std::move(delegation), wait_start, deadline},
+              wait_start + std::max(kMaxPromptWait, timeout / queue_count),
+              byte_count};
+  if (entry.expiry_time < now) {
+    callbacks_.on_refused(entry);
+    return true;
+  }
+  if (queue_.empty()) {
+    check_time_ = now + kQueueCheckInterval;
+    admission_time_ = now;
+    reserved_time_ = {};
+  }
+  queue_.emplace(key, std::move(entry));
+  queued_byte_count_ += byte_count;
+  while (queued_byte_count_ > kMaxDeferredBytes)
+    callbacks_.on_refused(extract_entry(std::prev(queue_.end())));
+  schedule_admission();
+  return true;
 }
 
-bool LoadShedder::should_refuse(const wire::Request& request, Asn origin, Duration wait,
-                                Duration remaining_time) const {
-  const std::optional<QueryClass> query_class = classify_request(request);
-  if (!query_class) return false;
-  double share = (1 + compute_rank(request, origin)) / 2 / kQueueCountPerQuery;
-  for (int index = 0; index < int(*query_class); ++index) {
-    if (arrival_times_[index] > clock_.now() - kClassPrecedenceTime) {
-      share /= 1 << (int(*query_class) - index);
-      break;
-    }
+LoadShedder::Entry LoadShedder::extract_entry(Queue::iterator position) {
+  queued_byte_count_ -= position->second.byte_count;
+  return std::move(queue_.extract(position).mapped());
+}
+
+// Not a timer: frequent punctual timers would hide the loop's scheduling delay.
+void LoadShedder::schedule_admission() {
+  if (queue_.empty() || std::exchange(is_admission_scheduled_, true)) return;
+  loop_.post(guard_.wrap_callback([this] {
+    is_admission_scheduled_ = false;
+    admit_next();
+    schedule_admission();
+  }));
+}
+
+void LoadShedder::admit_next() {
+  if (loop_.now() >= check_time_) check_entries();
+  const auto admit_first = [this] {
+    Entry entry = extract_entry(queue_.begin());
+    callbacks_.on_admitted(entry);
+  };
+  reserved_time_ +=
+      std::min((loop_.now() - admission_time_) / kReservedTimeDivisor, kMaxReservedTime);
+  const bool is_caught_up = !std::exchange(has_socket_backlog_, false);
+  if (reserved_time_ <= 0s && is_caught_up && !queue_.empty()) admit_first();
+  while (reserved_time_ > 0s && !queue_.empty()) {
+    const TimePoint start_time = loop_.now();
+    admit_first();
+    reserved_time_ -= std::min(loop_.now() - start_time, kMaxReservedTime);
   }
-  // An origin chooses its incidents' identifiers, and so their ranks.
-  if (is_dominant(origin)) share /= 2;
-  return wait > std::max(kMinRefusedWait, from_seconds(share * to_seconds(remaining_time + wait)));
+  admission_time_ = loop_.now();
+}
+
+void LoadShedder::check_entries() {
+  const TimePoint now = loop_.now();
+  check_time_ = now + kQueueCheckInterval;
+  for (auto next = queue_.begin(); next != queue_.end();) {
+    const auto position = next++;
+    position->second.expiry_time < now ? callbacks_.on_refused(extract_entry(position))
+                                       : callbacks_.on_waiting(position->second);
+  }
+}
+
+void LoadShedder::remove_sender(const NodeId& sender) {
+  for (auto next = queue_.begin(); next != queue_.end();) {
+    const auto position = next++;
+    if (position->second.sender == sender) extract_entry(position);
+  }
 }
 
 bool LoadShedder::is_dominant(Asn origin) const {
@@ -60,10 +154,8 @@ bool LoadShedder::is_dominant(Asn origin) const {
 }
 
 void LoadShedder::record_request(const wire::Request& request, Asn origin) {
-  const std::optional<QueryClass> query_class = classify_request(request);
-  if (!query_class) return;
-  const TimePoint now = clock_.now();
-  arrival_times_[size_t(*query_class)] = now;
+  if (classify_request(request) <= RequestClass::kUpkeep) return;
+  const TimePoint now = loop_.now();
   if (now - count_start_ > kOriginCountInterval) {
     count_start_ = now;
     origin_counts_.clear();

@@ -1,15 +1,19 @@
-// Decides on arrival whether a query can still meet its deadline at a manager that is short of CPU
-// time, before anything is spent on it. A query is refused if it has waited for this manager longer
-// than its share of its remaining time, so the backlog stays short and orders never wait long.
+// Decides which delegations a manager that is short of CPU time starts, before anything but parsing
+// is spent on them.
+//
+// While messages wait for the manager, it puts all requests but renewals in a priority queue, and
+// starts one of them per loop iteration in which it has caught up with its sockets. So renewals and
+// the replies of admitted requests do not wait behind new work. A delegation that has waited for
+// longer than its share of its timeout is refused.
 //
 // A round needs every manager on its paths. Each incident therefore has a rank that all managers
-// compute alike, and they refuse the same incidents. See journal/admission.md.
+// compute alike, and they admit the same incidents. See journal/admission.md.
 #pragma once
 
-#include <array>
 #include <map>
 
-#include "common/clock.h"
+#include "common/callback_guard.h"
+#include "common/event_loop.h"
 #include "common/identifiers.h"
 #include "proto/query.pb.h"
 
@@ -17,31 +21,66 @@ namespace bifrost {
 
 class LoadShedder {
  public:
-  // No query is refused after a shorter wait, so it need not be parsed for this decision.
-  static constexpr Duration kMinRefusedWait = 30ms;
+  // A message that has waited longer shows a backlog.
+  static constexpr Duration kMaxPromptWait = 30ms;
 
-  explicit LoadShedder(const Clock& clock) : clock_(clock) {}
+  struct QueuedDelegation {
+    NodeId sender;
+    wire::Delegation delegation;
+    TimePoint wait_start;
+    TimePoint deadline;
+  };
 
-  // `request` is not verified yet. Never true for an order or a query for counts alone, on which
-  // renewals depend.
-  bool should_refuse(const wire::Request& request, Asn origin, Duration wait,
-                     Duration remaining_time) const;
+  // None may call the shedder, except for record_request().
+  struct Callbacks {
+    std::function<void(QueuedDelegation& entry)> on_admitted;
+    std::function<void(const QueuedDelegation& entry)> on_refused;
+    // Runs every 50 ms for each queued delegation.
+    std::function<void(const QueuedDelegation& entry)> on_waiting;
+  };
+
+  LoadShedder(EventLoop& loop, Callbacks callbacks)
+      : loop_(loop), callbacks_(std::move(callbacks)) {}
+
+  // Returns false if the caller should start `delegation` now, which is always so for a renewal.
+  // Otherwise moves from it, and calls `on_admitted` or `on_refused` once, the latter
+  // possibly during this call. `delegation` is not verified yet.
+  bool defer_delegation(const NodeId& sender, wire::Delegation& delegation, Duration wait,
+                        TimePoint deadline);
+  // For each reply.
+  void record_wait(Duration wait) { has_socket_backlog_ |= wait > kMaxPromptWait; }
   // For each verified request.
   void record_request(const wire::Request& request, Asn origin);
+  // Discards the delegations of `sender` without a callback.
+  void remove_sender(const NodeId& sender);
 
  private:
-  // In order of precedence.
-  enum class QueryClass { kFirstRound, kSurvey, kLaterRound, kTrace };
+  struct Entry : QueuedDelegation {
+    TimePoint expiry_time;
+    size_t byte_count = 0;
+  };
+  using Queue = std::multimap<double, Entry>;  // The lowest key is admitted first.
 
-  static std::optional<QueryClass> classify_request(const wire::Request& request);
   bool is_dominant(Asn origin) const;
+  Entry extract_entry(Queue::iterator position);
+  void schedule_admission();
+  void admit_next();
+  void check_entries();
 
-  const Clock& clock_;
-  std::array<std::optional<TimePoint>, 4> arrival_times_;  // The latest, by QueryClass.
+  EventLoop& loop_;
+  Callbacks callbacks_;
+  Queue queue_;
+  size_t queued_byte_count_ = 0;
+  bool has_socket_backlog_ = false;  // Since the previous admit_next().
+  bool is_admission_scheduled_ = false;
+  TimePoint check_time_;
+  TimePoint admission_time_;  // When the previous admit_next() ended.
+  Duration reserved_time_{};  // Other work has earned it for admissions. Negative: overspent.
   // Since `count_start_`.
   std::map<Asn, size_t> origin_counts_;
   size_t total_count_ = 0;
-  TimePoint count_start_ = clock_.now();
+  TimePoint count_start_ = loop_.now();
+  CallbackGuard guard_;
 };
 
 }  // namespace bifrost

@@ -10,6 +10,19 @@ namespace {
 
 constexpr size_t kMaxCachedBytes = 16 << 20;
 
+// One manager answers for its member, and the origin relies on the release of all of them.
+wire::Answer make_release_answer(const std::vector<std::optional<uint32_t>>& replica_revisions) {
+  constexpr uint32_t kRevisionWithoutRelease = 1;
+  wire::Answer answer;
+  answer.mutable_query();
+  answer.set_release(get_release());
+  for (const std::optional<uint32_t>& revision : replica_revisions) {
+    if (!revision) answer.set_has_disconnected_replica(true);
+    if (revision == kRevisionWithoutRelease) answer.clear_release();
+  }
+  return answer;
+}
+
 size_t estimate_cached_bytes(const wire::Signed& answer) {
   return answer.payload().size() + 512;
 }
@@ -89,10 +102,8 @@ void LocalResponder::start_execution(ExecutionId id) {
   request.request = apply_window_margin(request.request, local_asn_,
                                         execution.arrival_time - request.reference.time);
   if (request.request->asks_release()) {
-    wire::Answer answer;
-    answer.mutable_query();
-    answer.set_release(get_release());
-    return complete_execution(id, std::move(answer));
+    return complete_execution(
+        id, make_release_answer(neighbors_.list_replica_revisions(*roster_.get())));
   }
   const auto handler = handlers_.find(request.request->body_case());
   if (handler == handlers_.end()) {

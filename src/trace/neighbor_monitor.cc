@@ -116,6 +116,20 @@ std::vector<Asn> NeighborMonitor::list_unavailable_neighbors(const Roster& roste
   return unavailable_neighbors_;
 }
 
+std::vector<std::optional<uint32_t>> NeighborMonitor::list_replica_revisions(
+    const Roster& roster) const {
+  const NodeId& local_node = transport_.get_local_node();
+  const Member* member = roster.find_member(local_node.asn);
+  if (member == nullptr) return {};
+  std::vector<std::optional<uint32_t>> revisions;
+  for (const ManagerAddress& manager : member->managers) {
+    if (manager.name == local_node.name) continue;
+    const auto status = transport_.get_peer_status({member->asn, Role::kManager, manager.name});
+    revisions.push_back(status ? std::optional(status->protocol_revision) : std::nullopt);
+  }
+  return revisions;
+}
+
 std::optional<NodeId> NeighborMonitor::choose_replica(const Member& member, uint64_t seed,
                                                       const std::set<NodeId>& excluded,
                                                       Duration max_silence) const {

@@ -68,6 +68,9 @@ class NeighborMonitor {
   bool is_available(const Member& member, const std::set<NodeId>& excluded = {}) const;
   // At a hub, the result may be up to 50 ms old.
   std::vector<Asn> list_unavailable_neighbors(const Roster& roster) const;
+  // Returns the protocol revision of each other manager of the local member, or nullopt for one
+  // that is disconnected.
+  std::vector<std::optional<uint32_t>> list_replica_revisions(const Roster& roster) const;
 
   // Returns a manager of `member` that is neither down nor in `excluded`, preferring one that is
   // not late, then one that is not overloaded, and then one that has had time to connect to its own

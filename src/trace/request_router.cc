@@ -141,8 +141,7 @@ void RequestRouter::handle_failure(size_t task_index, MemberFailure failure) {
   if (shows_overload(failure) && shows_overload(target.failure)) {
     context_.path_budget.remove_all_tokens();
   }
-  const bool is_final = follows_matches(request_) || (failure.reason == wire::FAILURE_REASON_BUSY &&
-                                                      request_.priority == wire::PRIORITY_TRACE);
+  const bool is_final = follows_matches(request_) || is_final_refusal(request_, failure);
   if (is_final && !target.is_in_flight()) {
     targets_.erase(failure.asn);
     callbacks_.on_failure(std::move(failure));

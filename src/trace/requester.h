@@ -9,6 +9,7 @@
 #include "common/transport.h"
 #include "proto/query.pb.h"
 #include "trace/answer_budget.h"
+#include "trace/round_retry_budget.h"
 
 namespace bifrost {
 
@@ -61,9 +62,12 @@ class Requester {
 
   // Shared by all callers that keep answers.
   AnswerBudget& get_answer_budget() { return answer_budget_; }
+  // Shared by all incidents.
+  RoundRetryBudget& get_retry_budget() { return retry_budget_; }
 
  private:
   AnswerBudget answer_budget_;
+  RoundRetryBudget retry_budget_;
 };
 
 }  // namespace bifrost

@@ -9,12 +9,16 @@
 #include "packet/sample_batch.h"
 #include "packet/traffic_filter.h"
 #include "trace/destination_index.h"
+#include "trace/validation.h"
 
 namespace bifrost {
 namespace {
 
 constexpr size_t kMinSampleCount = 256;
 constexpr size_t kMinSamplesPerSlot = 4;
+constexpr size_t kMaxAppliedGapCount = 64;  // Of one link direction. Bounds the origin's work.
+// A query to fewer than kMinSurveyMemberCount members is surveyed from this many samples in all.
+constexpr size_t kMinSurveyedSampleCount = 16384;
 constexpr Duration kMinBatchDelay = 20ms;
 constexpr Duration kMaxBatchDelay = 200ms;
 // Nearly all members answer a survey within this time, so its candidates share one request.
@@ -45,6 +49,36 @@ std::vector<Sample> select_representatives(const wire::Query& query, const Sampl
     }
   }
   return representatives;
+}
+
+// Turns the answer of a member that has no traffic into the one that a lookup of `samples` would
+// give: a sample is unknown where its window overlaps a gap. Returns false if that is too large.
+bool apply_gaps(const SampleBatchView& samples, wire::QueryAnswer& answer) {
+  if (answer.links_size() * wire::Direction_ARRAYSIZE * samples.size() > kMaxLinkSamplePairCount)
+    return false;
+  for (wire::LinkResult& link : *answer.mutable_links()) {
+    auto& results = *link.mutable_results();
+    for (wire::DirectionResult& result : results) {
+      if (!result.matches().empty() || std::cmp_greater(result.gaps_size(), kMaxAppliedGapCount))
+        return false;
+      std::vector<uint32_t> unknown_indexes;
+      for (uint32_t index = 0; index < samples.size(); ++index) {
+        const Duration age = samples.get_age(index);
+        const auto overlaps_window = [&](const wire::Gap& gap) {
+          return 1ms * gap.end_age_ms() <= age + samples.get_window_before() &&
+                 1ms * gap.start_age_ms() >= age - samples.get_window_after();
+        };
+        if (std::ranges::any_of(result.gaps(), overlaps_window)) unknown_indexes.push_back(index);
+      }
+      result.clear_unknown();
+      if (!unknown_indexes.empty()) *result.mutable_unknown() = encode_index_set(unknown_indexes);
+    }
+    results.erase(std::ranges::remove(results, false, &wire::DirectionResult::has_unknown).begin(),
+                  results.end());
+  }
+  auto& links = *answer.mutable_links();
+  links.erase(std::ranges::remove(links, 0, &wire::LinkResult::results_size).begin(), links.end());
+  return true;
 }
 
 // The handlers of its outstanding requests own it.
@@ -219,7 +253,10 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
   }
 
   void handle_survey_answer(Asn responder, wire::Answer& answer) {
-    if (answer.query().is_scope_absent() && answer.query().links().empty()) {
+    if (answer.query().is_scope_absent() &&
+        (answer.query().links().empty() ||
+         apply_gaps(*SampleBatchView::create(request_.query().samples()),
+                    *answer.mutable_query()))) {
       return deliver_answer(responder, answer);
     }
     add_candidate(responder);
@@ -309,10 +346,14 @@ std::optional<wire::Query> make_survey(const wire::Query& query) {
 
 void SurveyingRequester::send_request(wire::Request request, RequestOptions options,
                                       AnswerHandler on_answer, CompletionHandler on_done) {
-  const size_t target_count =
-      options.targets.empty() ? roster_.get()->get_members().size() : options.targets.size();
-  std::optional<wire::Query> survey =
-      target_count >= kMinSurveyMemberCount ? make_survey(request.query()) : std::nullopt;
+  const size_t member_count = roster_.get()->get_members().size();
+  const size_t target_count = options.targets.empty() ? member_count : options.targets.size();
+  // Most of the late members to which a round is sent again carry none of its packets.
+  const bool is_large =
+      target_count >= kMinSurveyMemberCount ||
+      (member_count >= kMinSurveyMemberCount && request.query().has_watch() &&
+       target_count * request.query().samples().ages_ms_size() >= kMinSurveyedSampleCount);
+  std::optional<wire::Query> survey = is_large ? make_survey(request.query()) : std::nullopt;
   if (!survey) {
     requester_.send_request(std::move(request), std::move(options), std::move(on_answer),
                             std::move(on_done));

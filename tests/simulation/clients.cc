@@ -1,5 +1,7 @@
 #include "tests/simulation/clients.h"
 
+#include <regex>
+
 #include "lab/router/captures.h"
 
 namespace bifrost::simulation {
@@ -91,6 +93,7 @@ void Clients::send_with_failover(Asn asn, size_t replica_number, const HttpReque
       return on_done(exchange);
     world_.record_event("attempt",
                         exchange.describe({{"method", request.method}, {"path", request.target}}));
+    follow_unstored_alerts(request, exchange);
     ++pending_request_count_;
     world_.loop.post_after(kRetryDelay, [=, this] {
       --pending_request_count_;
@@ -147,8 +150,7 @@ void Clients::send_alert(size_t index) {
                         exchange.describe({{"alert", alert.id}, {"request", alert.request_body}}),
                         alert.at_s);
     if (!exchange.is_success()) return;
-    alerts_[index].incident_path = "/v1/incidents/" + exchange.body.value("id", "");
-    poll_incident(index);
+    follow_incident(index, exchange.body.value("id", ""));
     if (alert.samples) upload_samples(index);
     for (const lab::OverrideSpec& choice : alert.overrides) {
       world_.run_at(choice.at_s, [this, index, &choice] { send_override(index, choice); });
@@ -157,6 +159,26 @@ void Clients::send_alert(size_t index) {
   };
   send_change(alert.asn, "alert", index, {"POST", "/v1/incidents", alert.request_body.dump()},
               handle_response);
+}
+
+// A replica that cannot store an alert still handles it, and its error names the incident.
+void Clients::follow_unstored_alerts(const HttpRequest& request, const Exchange& exchange) {
+  static const std::regex kPattern(R"(^incident (\w+) is being handled)");
+  const std::string message = exchange.body.value(Json::json_pointer("/error/message"), "");
+  std::smatch match;
+  if (!std::regex_search(message, match, kPattern)) return;
+  for (size_t index = 0; index < alerts_.size(); ++index) {
+    const lab::AlertSpec& alert = scenario_.alerts[index];
+    if (alerts_[index].incident_path.empty() && alert.at_s <= world_.get_time_s() &&
+        alert.request_body.dump() == request.body) {
+      follow_incident(index, match[1]);
+    }
+  }
+}
+
+void Clients::follow_incident(size_t index, const std::string& id) {
+  if (std::exchange(alerts_[index].incident_path, "/v1/incidents/" + id).empty())
+    poll_incident(index);
 }
 
 // Asks every replica, which exposes one that serves an old state.

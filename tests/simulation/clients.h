@@ -38,6 +38,8 @@ class Clients {
                              const ExchangeHandler& on_done);
 
   void send_alert(size_t index);
+  void follow_unstored_alerts(const HttpRequest& request, const lab::Exchange& exchange);
+  void follow_incident(size_t index, const std::string& id);
   void poll_incident(size_t index);
   void upload_samples(size_t index);
   void send_override(size_t index, const lab::OverrideSpec& choice);

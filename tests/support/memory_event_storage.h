@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "store/event_storage.h"
 
@@ -60,12 +61,15 @@ class MemoryEventStorage final : public EventStorage {
 
   Result<> scan_writer(uint64_t writer_id, uint64_t after_sequence,
                        const EventVisitor& visitor) override {
+    if (unreadable_writer_ids.contains(writer_id))
+      return make_error(ErrorCode::kCorrupt, "the archive file is corrupt");
     return scan_after(0, [&](wire::Event& event) {
       return event.writer_id() != writer_id || event.sequence() <= after_sequence || visitor(event);
     });
   }
 
   bool is_full = false;
+  std::set<uint64_t> unreadable_writer_ids;  // For scan_writer().
   size_t transaction_count = 0;
   std::map<std::string, wire::Register> registers;
 

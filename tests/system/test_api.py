@@ -231,7 +231,7 @@ def test_tls_listener_is_verified_by_clients(manager, tmp_path):
 
     wait_until(lambda: run_status("--ca-file", certificate).returncode == 0)
     assert run_curl(manager, "/v1/status", "--cacert", certificate)["asn"] == VICTIM_ASN
-    assert "verify failed" in run_status().stderr
+    assert "verify failed" in run_status("--api", manager.api_url).stderr
     other_name = manager.api_url.replace("127.0.0.1", "localhost")
     assert "verify failed" in run_status("--ca-file", certificate, "--api", other_name).stderr
 
@@ -254,3 +254,22 @@ def test_local_command_accepts_certificate_for_host_name(manager, tmp_path):
     manager.restart()
     arguments = ("status", "--config", config, "--ca-file", certificate)
     wait_until(lambda: run_program("bifrost", *arguments).returncode == 0)
+
+
+def test_local_command_trusts_only_the_configured_certificate_of_a_private_ca(manager, tmp_path):
+    def create_certificate(name, options=""):
+        command = f"openssl req -x509 -newkey ed25519 -nodes -subj /CN={name} -out {name}.crt"
+        subprocess.run(f"{command} -keyout {name}.key {options}".split(), cwd=tmp_path, check=True)
+
+    create_certificate("ca")
+    options = "-CA ca.crt -CAkey ca.key -addext subjectAltName=DNS:api.example"
+    options += " -addext basicConstraints=CA:FALSE"
+    create_certificate("api", options)
+    config = Path(manager.config_file)
+    settings = f'certificate_file = "{tmp_path}/api.crt"\nkey_file = "{tmp_path}/api.key"\n'
+    config.write_text(config.read_text().replace("[api]\n", f"[api]\n{settings}"))
+    manager.restart()
+    wait_until(lambda: run_program("bifrost", "status", "--config", config).returncode == 0)
+
+    create_certificate("api", options)  # The manager still presents the previous one.
+    assert "verify failed" in run_program("bifrost", "status", "--config", config).stderr

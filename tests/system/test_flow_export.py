@@ -262,6 +262,22 @@ def check_flood_entry(entry, grade):
     assert entry["share"] > 0.7
 
 
+def wait_for_renewal(network, replica_index):
+    """A renewal's lifetime starts at its nonce, so `expires_in_s` may stay below its old value."""
+
+    def read_expiry_bounds():
+        start_s = time.monotonic()
+        remaining_s = network.list_leases(replica_index)[0]["expires_in_s"]
+        return start_s + remaining_s, time.monotonic() + remaining_s
+
+    def is_renewed():
+        expiry_s, _ = read_expiry_bounds()
+        return expiry_s > max(latest_expiry_s + 1, time.monotonic() + 50)
+
+    _, latest_expiry_s = read_expiry_bounds()
+    wait_until(is_renewed, 25, "a renewal")
+
+
 def has_steady_entry(entries):
     return entries and entries[0]["offered_pps"] > 0.8 * FLOOD_PPS and entries[0]["share"] > 0.7
 
@@ -328,8 +344,7 @@ def test_confirmed_link_is_limited_after_approval_and_through_faults(create_netw
     network.exporters["upstream"].send_signal(signal.SIGKILL)
     network.kill_manager("b/manager.toml")
     network.start_exporter("upstream", "sflow", REPLICA_PORTS)
-    expiry_s = network.list_leases(1)[0]["expires_in_s"]
-    wait_until(lambda: network.list_leases(1)[0]["expires_in_s"] > expiry_s, 25, "a renewal")
+    wait_for_renewal(network, 1)
     with network.nodes["b"].enter():
         assert "are lost" in str(network.get_manager("b", 1).get("/v1/status")["warnings"])
 
@@ -359,8 +374,6 @@ def test_ipfix_frame_sections_name_and_limit_an_entry_through_an_exporter_restar
     time.sleep(RATE_WINDOW_S)
     incident = network.wait_for_incident(lambda each: has_steady_entry(each["ingress"]))
     (entry,) = incident["ingress"]
-    if 1.4 * FLOOD_PPS < entry["offered_pps"] < 1.5 * FLOOD_PPS:
-        pytest.xfail("known issue: an exporter's batches can overstate a young flood's rate")
     check_flood_entry(entry, "sampled")
     assert entry["match_count"] >= 16 and entry["false_match_bound"] < 1e-20
     assert network.measure_delivered_pps() < 0.15 * FLOOD_PPS
@@ -369,7 +382,6 @@ def test_ipfix_frame_sections_name_and_limit_an_entry_through_an_exporter_restar
     network.exporters["upstream"].kill()
     network.exporters["upstream"].wait()
     network.start_section_exporter("upstream")
-    expiry_s = network.list_leases(0)[0]["expires_in_s"]
-    wait_until(lambda: network.list_leases(0)[0]["expires_in_s"] > expiry_s, 25, "a renewal")
+    wait_for_renewal(network, 0)
     network.wait_for_incident(lambda each: has_steady_entry(each["ingress"]))
     assert network.measure_delivered_pps() < 0.15 * FLOOD_PPS

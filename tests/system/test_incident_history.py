@@ -71,6 +71,7 @@ def test_timeline_and_volumes_outlast_the_driver_and_later_incidents(start_lab: 
     markdown = run_cli(driver, "incident", "export", incident_id, "--format=markdown")
     assert "Called \\*AS64513\\*." in markdown and "\\<b\\>Ticket 7" in markdown
     assert "Ticket 7" in run_cli(driver, "incident", "timeline", incident_id)
+    assert "Called *AS64513*. <b>Ticket 7" in run_cli(driver, "audit", "--action=note_added")
     assert "Ticket 7" not in run_cli(driver, "incident", "report", incident_id, "--json")
     text = run_cli(driver, "incident", "export", incident_id, "--format=csv")
     assert len(list(csv.DictReader(text.splitlines()))) == len(export["incident"]["rate_history"])
@@ -145,7 +146,8 @@ def test_audit_log_records_policy_changes_at_a_reload_and_a_start(start_lab: Any
     config_file = Path(first.config_file)
 
     def list_changes() -> list[tuple[str, ...]]:
-        records = second.get("/v1/audit?action=policy_changed&actor=manager:0")["records"]
+        query = f"action=policy_changed&actor=manager:{VICTIM_ASN}/0&destination=198.18.0.9"
+        records = second.get(f"/v1/audit?{query}")["records"]
         return [
             (change["name"], change["old_value"], change["new_value"])
             for record in reversed(records)
@@ -164,3 +166,24 @@ def test_audit_log_records_policy_changes_at_a_reload_and_a_start(start_lab: Any
     first.restart()
     wait_until(lambda: list_changes() == [*expected, (f"{name}.mode", '"manual"', '"observe"')])
     assert f'{name}.mode: "manual" -> "observe"' in run_cli(second, "audit")
+
+
+@pytest.mark.xfail(strict=True, reason="KnownIssue: each replica audits the note")
+def test_note_retried_across_a_partition_is_audited_once(start_lab: Any) -> None:
+    target = f"manager:{VICTIM_ASN}/1"
+    partition = {"action": "partition", "target": target, "at_s": 3, "until_s": 9}
+    lab = start_lab(make_chain(faults=[partition]))
+    first, second = (lab.get_manager(VICTIM_ASN, index) for index in range(2))
+    incident = first.request("POST", "/v1/incidents", {"destination": VICTIM}).body
+    path = f"/v1/incidents/{incident['id']}/notes"
+    wait_until(lambda: second.request("GET", path).status == 200)
+    token = Path(first.token_file).read_text().strip()
+    headers = {"Authorization": f"Bearer {token}", "If-Match": first.get("/v1/version")["etag"]}
+    lab.wait_for_event("fault", phase="begin")
+    for manager in second, first:
+        send_request("POST", manager.api_url + path, {"text": "retried"}, headers)
+    lab.wait_for_event("fault", phase="end")
+    wait_until(lambda: first.get(path)["history"] == "current")
+
+    assert [note["text"] for note in first.get(path)["notes"]] == ["retried"]
+    assert len(first.get("/v1/audit?action=note_added")["records"]) == 1

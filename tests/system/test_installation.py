@@ -57,3 +57,10 @@ def test_example_configuration_is_valid(prefix):
     examples = prefix / "share/bifrost/examples/config"
     output = get_output(prefix / "bin/bifrost", "config", "check", "--syntax-only", examples)
     assert output.count("ok: ") == len(list(examples.iterdir()))
+
+
+@pytest.mark.parametrize("page", ["deployment", "configuration", "prefixes", "access", "runbook"])
+def test_operator_page_links_only_to_installed_files(prefix, page):
+    directory = prefix / "share/doc/bifrost/docs"
+    targets = re.findall(r"\]\(([^)#]+)", (directory / f"{page}.md").read_text())
+    assert targets and [target for target in targets if not (directory / target).exists()] == []

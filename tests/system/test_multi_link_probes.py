@@ -1,9 +1,12 @@
 """Probes with many links, a LAG on two probes, and reloads. See support/probe_network.py."""
 
+import contextlib
 import json
 import os
 import re
+import shutil
 import socket
+import sqlite3
 import sys
 import time
 from pathlib import Path
@@ -112,12 +115,22 @@ def list_gap_links(trace):
     return {gap["link"] for member in trace["unreached"] for gap in member["gaps"]}
 
 
+def list_synced_snapshot_links(data_directory):
+    """Returns the links that have ceilings in rates.sqlite without its unsynced WAL."""
+    copy = shutil.copy(data_directory / "rates.sqlite", data_directory.parent / "rates-copy.sqlite")
+    query = "SELECT link FROM snapshots WHERE name LIKE '%.ceilings'"
+    with contextlib.closing(sqlite3.connect(copy)) as database:
+        with contextlib.suppress(sqlite3.DatabaseError):  # The copy may overlap a checkpoint.
+            return {link for (link,) in database.execute(query)}
+    return set()
+
+
 def test_probe_with_512_links_limits_a_flood_and_keeps_its_buckets_over_a_crash(network):
     vlans = VLANS | {f"idle-{id}": id for id in range(3, 513)}
     network.add_probes("pop")
     network.write_links(vlans)
     network.start_alliance()
-    assert len(list(Path(f"/proc/{network.find_daemon('b/probe-pop').pid}/task").iterdir())) == 3
+    assert len(list(Path(f"/proc/{network.find_daemon('b/probe-pop').pid}/task").iterdir())) == 4
     capture = network.mirror_packets([*vlans.values(), 999], "pop")
     sent_unix_s = time.time()
     network.start_floods("tcp_syn", "east")
@@ -173,6 +186,9 @@ def test_reload_during_a_flood_adds_and_removes_links_without_touching_the_other
     network.start_alliance()
     network.start_floods("udp", "east", "west")
     network.wait_for_limits("east")
+    # A round with samples from before the limit renews the rule, which the monitor would report.
+    round_count = network.get_incident()["round_count"]
+    wait_until(lambda: network.get_incident()["round_count"] >= round_count + 2, 20, "two rounds")
     [east_chain] = re.findall(r"chain (rule_\w+)", network.nodes["b"].run("nft list ruleset"))
     monitor_log = network.directory / "nft-monitor.log"
     monitor = network.nodes["b"].start(["stdbuf", "-oL", "nft", "monitor", "rules"], monitor_log)
@@ -194,6 +210,7 @@ def test_reload_during_a_flood_adds_and_removes_links_without_touching_the_other
     wait_until(lambda: '"east"' not in network.nodes["b"].run("nft list ruleset"), 10)
     assert "restart" not in json.dumps(network.request("b", "GET", "/v1/status"))
     assert all(network.outcomes["east"] + network.outcomes["west"])
+    wait_until(lambda: "east" in list_synced_snapshot_links(network.directory / "b/data/pop"), 10)
 
 
 def test_lab_hosts_the_links_of_a_network_in_one_process_except_a_faults_target(run_lab):

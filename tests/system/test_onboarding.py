@@ -140,6 +140,20 @@ def test_install_refuses_roster_below_the_version_that_the_manager_accepted(work
     workspace.assert_refused("roster install -d a", "version 1 is refused")
 
 
+def test_roster_from_a_peer_is_shown_and_not_replaced_by_an_older_one(workspace):
+    workspace.run("roster remove as64513")
+    workspace.sign_roster()
+    received_file = workspace.directory / "a/data/manager-0/received_roster.toml"
+    received_file.parent.mkdir(parents=True, exist_ok=True)
+    (workspace.directory / "roster.toml").rename(received_file)
+    workspace.assert_refused("roster install roster.toml.previous -d a", "version 1 is refused")
+    assert "AS64513" in workspace.run("roster show a/roster.toml")
+    assert workspace.run("roster show --installed -d a") == workspace.run(
+        f"roster show {received_file}"
+    )
+    workspace.assert_refused("roster show a/roster.toml --installed", "excludes")
+
+
 def test_edited_roster_is_signed_again_with_its_comments(workspace):
     workspace.replace_text("roster.toml", "version = 1", "version = 2  # A comment.")
     workspace.replace_text("roster.toml", "neighbors", "# neighbors")
@@ -258,6 +272,40 @@ def test_token_add_warns_about_a_prefix_outside_the_member(workspace):
     assert result.returncode == 0
     assert "warning: 10.0.0.0/8 is not inside a prefix of b/member.toml" in result.stderr
     assert "198.18.1.1" not in result.stderr
+
+
+def test_token_remove_undoes_token_add_and_keeps_the_last_token(workspace):
+    initial_files = read_files(workspace.directory)
+    for name in ("red", "blue"):
+        workspace.run(f"token add {name} -d a --prefix 198.18.1.0/24")
+    assert "removed a/manager/red.token" in workspace.run("token remove red -d a")
+    assert workspace.run("token remove red -d a") == "no change\n"
+    workspace.run("config check a")
+    workspace.run("token remove blue -d a")
+    assert read_files(workspace.directory) == initial_files
+
+    workspace.replace_text("a/manager.toml", "read-only.token", "operator.token")
+    assert "removed" not in workspace.run("token remove operator -d a")
+    workspace.run("config check a")
+    workspace.assert_refused("token remove read-only -d a", "is the only token")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="chown requires root")
+def test_config_check_refuses_a_secret_that_the_daemon_cannot_read(workspace):
+    role_directory = workspace.directory / "a/manager"
+    role_group_id = 1234
+    for path in (role_directory, *role_directory.iterdir()):
+        os.chown(path, 0, role_group_id)
+    role_directory.chmod(0o2750)
+    options = "req -x509 -newkey ed25519 -nodes -subj /CN=api -out api.crt -keyout api.key"
+    subprocess.run(["openssl", *options.split()], cwd=role_directory, check=True)
+    settings = '[api]\ncertificate_file = "manager/api.crt"\nkey_file = "manager/api.key"\n'
+    workspace.replace_text("a/manager.toml", "[api]\n", settings)
+    workspace.assert_refused("config check a", "chmod 640 a/manager/api.key")
+    (role_directory / "api.key").chmod(0o640)
+    workspace.run("config check a")
+    os.chown(role_directory / "operator.token", 0, 0)
+    workspace.assert_refused("config check a", "cannot read a/manager/operator.token")
 
 
 def test_config_check_names_the_cause(workspace):

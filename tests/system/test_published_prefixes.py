@@ -104,6 +104,9 @@ def test_flood_is_limited_only_while_the_host_validates_the_prefix(
         rf"{PREFIX} +no +NOT VALID", run_cli(host, "prefix", "list", "--asn", VICTIM_ASN)
     )
     assert list_lease_states(host) == []
+    transit_warnings = lab.get_manager(INGRESS_ASN).get("/v1/status")["warnings"]
+    assert any(f"--state invalid --asn AS{VICTIM_ASN}" in text for text in transit_warnings)
+    assert "no [rpki] cache" not in str(host.get("/v1/status")["warnings"])
 
     host_cache.set_roas(roas)
     wait_for_limits(victim, {"c-edge": "active"})
@@ -188,6 +191,24 @@ def test_withdrawal_reports_its_effect_on_each_prefix(alliance):
         output = " ".join(run_cli(manager, "prefix", "withdraw", prefix).split())
         assert output.endswith(f"{prefix} {expected_text}")
     assert list_protected(manager) == {"10.0.1.0/24"}
+
+
+def test_audit_log_selects_prefix_changes_by_destination(alliance):
+    manager = alliance.add_member(options="--grant 10.0.0.0/8").managers[0]
+    alliance.start()
+    alliance.wait_until_ready()
+
+    def list_first_changes(destination):
+        records = manager.get(f"/v1/audit?destination={destination}")["records"]
+        return [record["changes"][0]["new_value"] for record in records]
+
+    for command in ("add 10.0.1.0/24", "add 10.0.2.0/24", "withdraw 10.0.1.0/24"):
+        run_cli(manager, "prefix", *command.split())
+    wait_until(lambda: list_first_changes("10.0.1.7") == [None, "10.0.1.0/24"])
+    assert list_first_changes("10.1.255.1") == []
+    # The record names only the first 200 of these.
+    run_cli(manager, "prefix", "add", *(f"10.1.{index}.0/24" for index in range(256)))
+    wait_until(lambda: list_first_changes("10.1.255.1") == ["10.1.0.0/24"])
 
 
 @pytest.mark.parametrize("other_count", [0, 40_000])

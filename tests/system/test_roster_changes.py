@@ -138,6 +138,44 @@ def test_signing_key_stays_in_use_until_every_member_has_answered(alliance, is_p
     wait_until(lambda: list_versions(manager) == [3] * 3)
 
 
+@pytest.mark.parametrize("is_previous_release", [False, True])
+def test_signing_key_stays_in_use_until_every_replica_is_upgraded(alliance, is_previous_release):
+    if is_previous_release and not PREVIOUS_BIN:
+        pytest.skip("needs scripts/test-upgrade")
+    options = {"bin_directory": Path(PREVIOUS_BIN).resolve()} if is_previous_release else {}
+    first = alliance.add_member()
+    upgraded, late_replica = alliance.add_member(2, **options).managers
+    manager = first.managers[0]
+
+    def upgrade_manager(node):
+        node.command[node.command.index("manager") - 1] = first.program
+
+    def wait_for_deferral(reason):
+        def has_ended():
+            return list_signing_changes(manager) == [True, False]
+
+        wait_until(lambda: has_ended() or reason in str(manager.get("/v1/status")["warnings"]))
+        assert not has_ended()
+
+    upgrade_manager(upgraded)
+    alliance.start()
+    alliance.wait_until_ready()
+    if not is_previous_release:
+        late_replica.kill()
+    first.run("member rotate-node-keys --grace-s 2")
+    first.reload()
+    if is_previous_release:
+        wait_for_deferral("the release of AS64513 knows only the roster's keys")
+        assert re.search(r"AS64513 +Member1 +2 +3ceab89", run_cli(manager, "roster", "status"))
+        late_replica.kill()
+    wait_for_deferral("a manager of AS64513 is down")
+
+    upgrade_manager(late_replica)
+    late_replica.restart()
+    wait_until(lambda: list_signing_changes(manager) == [True, False])
+    assert "previous signing key" not in str(manager.get("/v1/status")["warnings"])
+
+
 def test_link_is_added_and_removed_without_a_restart(alliance):
     member = alliance.add_member(2)
     alliance.start()

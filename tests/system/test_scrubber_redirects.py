@@ -18,7 +18,7 @@ def network(create_namespace, tmp_path):
         yield network
 
 
-def start_scrubbed_flood(network, directory, action, capacity_pps, is_enforced=True):
+def start_scrubbing_alliance(network, directory, action, capacity_pps, is_enforced=True):
     """Member a redirects to its scrubber, and b hosts limits with nftables."""
     redirect = f'[[dataplane.redirects]]\nlink = "dirty"\n{action}'
     network.use_reflectors("a", ["ix", "victim"], directory, redirect)
@@ -38,6 +38,10 @@ def start_scrubbed_flood(network, directory, action, capacity_pps, is_enforced=T
     if is_enforced:
         network.nodes["a"].run(f"ip rule add fwmark {REDIRECT_MARK} table 7")
     network.start_alliance()
+
+
+def start_scrubbed_flood(network, *arguments, **options):
+    start_scrubbing_alliance(network, *arguments, **options)
     network.start_flood("customer")
     wait_until(lambda: network.agents["ix"].route_counts[-1] == 1, 10)
 
@@ -93,6 +97,20 @@ def test_flood_is_limited_if_routers_ignore_the_redirect(network, tmp_path_facto
     wait_until(lambda: network.list_leases("b", link="customer", state="active"), 10)
     assert network.measure_flood_pps("victim", 5) < 0.05 * FLOOD_PPS
     assert network.get_incident()["redirect"]["ineffective"]
+
+
+def test_operator_orders_a_redirect_without_a_flood(network, tmp_path_factory):
+    start_scrubbing_alliance(
+        network, tmp_path_factory.mktemp("bgp"), 'route_target = "64512:666"', FLOOD_PPS
+    )
+    network.send_alert()
+    path = f"/v1/incidents/{network.incident_id}/overrides"
+    choice = {"asn": network.asns["a"], "link": "dirty", "direction": "out", "mode": "pinned"}
+    with network.nodes["a"].enter():
+        manager = network.get_manager("a")
+        assert manager.request("POST", path, choice | {"link": "clean"}).status == 400
+        assert manager.request("POST", path, choice).status == 200
+    wait_until(lambda: network.agents["ix"].route_counts[-1] == 1, 10)
 
 
 def test_console_shows_and_revokes_a_redirect(network, tmp_path_factory):

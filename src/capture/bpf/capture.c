@@ -14,10 +14,11 @@
 enum {
   kMaxVlanTagCount = 2,
   kVlanTagSize = 4,
+  kMaxPoolAttemptCount = 16,  // One fails only if another CPU changes the pool meanwhile.
   kIpv6SnapshotLength = 2 * kXdpLineSize - kXdpRecordHeaderSize,
 };
 
-// The probe sizes these two.
+// The probe creates these three.
 struct {
   __uint(type, BPF_MAP_TYPE_ARRAY);
   __type(key, __u32);
@@ -31,6 +32,13 @@ struct {
   __type(value, struct XdpBlock);
   __uint(max_entries, 1);
 } blocks SEC(".maps");
+
+struct {
+  __uint(type, BPF_MAP_TYPE_ARRAY);
+  __type(key, __u32);
+  __type(value, struct XdpBlockPool);
+  __uint(max_entries, 1);
+} pool SEC(".maps");
 
 struct {
   __uint(type, BPF_MAP_TYPE_PROG_ARRAY);
@@ -72,10 +80,30 @@ static __always_inline __u64 choose_snapshot_length(const __u8* frame) {
   return kXdpMaxSnapshotLength;
 }
 
-static __always_inline struct XdpBlock* find_block(__u32 cpu, __u64 position) {
-  const __u32 count = settings.block_count;
-  const __u32 index = cpu * count + (position / kXdpBlockSize & (count - 1));
+static __always_inline struct XdpBlock* find_block(__u32 index) {
   return bpf_map_lookup_elem(&blocks, &index);
+}
+
+// Returns the index of a block that it has removed from the pool, or -1. The function is global, so
+// that the verifier checks it once.
+__noinline int take_free_block(void) {
+  const __u32 zero = 0;
+  struct XdpBlockPool* free_blocks = bpf_map_lookup_elem(&pool, &zero);
+  if (!free_blocks) return -1;
+  for (int count = 0; count < kMaxPoolAttemptCount; ++count) {
+    const __u64 head = *(volatile __u64*)&free_blocks->head;
+    struct XdpBlock* block = find_block(head);
+    if (!block) return -1;
+    const __u32 next_index = *(volatile __u64*)&block->next_index;
+    if (next_index == kXdpNoBlock) {
+      // Another CPU may have taken the block, and a reader may have released it since.
+      if (*(volatile __u64*)&free_blocks->head == head) return -1;
+    } else if (__sync_val_compare_and_swap(&free_blocks->head, head,
+                                           ((head >> 32) + 1) << 32 | next_index) == head) {
+      return (int)head;
+    }
+  }
+  return -1;
 }
 
 static __always_inline void publish_position(struct XdpRingState* state, __u64 position) {
@@ -87,22 +115,22 @@ static __always_inline void publish_position(struct XdpRingState* state, __u64 p
   }
 }
 
-// Returns space for a record of up to `max_size` bytes, or null if the ring is full.
-static __always_inline __u8* reserve_record(struct XdpRingState* state, __u32 cpu, __u64 max_size) {
+// Returns space for a record of up to `max_size` bytes, or null if the pool is empty.
+static __always_inline __u8* reserve_record(struct XdpRingState* state, __u64 max_size) {
   const __u64 position = state->position;
-  struct XdpBlock* block = find_block(cpu, position);
-  if (!block) return NULL;  // The CPU was offline when the probe started.
+  struct XdpBlock* block = find_block(state->block_index);
+  if (!block) return NULL;
   __u64 offset = position % kXdpBlockSize;
   barrier_var(offset);
   if (offset <= kXdpBlockDataSize - max_size) return block->data + offset;
-  const __u64 next_number = position / kXdpBlockSize + 1;
-  if (next_number - *(volatile __u64*)&state->released_block_count >= settings.block_count)
-    return NULL;
+  const __u32 next_index = take_free_block();
+  struct XdpBlock* next_block = find_block(next_index);
+  if (!next_block) return NULL;
   block->end_offset = offset;
   block->end_frame_count = state->frame_count;
-  publish_position(state, next_number * kXdpBlockSize);
-  block = find_block(cpu, next_number * kXdpBlockSize);
-  return block ? block->data : NULL;
+  block->next_index = state->block_index = next_index;
+  publish_position(state, (position / kXdpBlockSize + 1) * kXdpBlockSize);
+  return next_block->data;
 }
 
 static __always_inline void commit_record(struct XdpRingState* state, __u8* record, __u64 length) {
@@ -113,14 +141,13 @@ static __always_inline void commit_record(struct XdpRingState* state, __u8* reco
 }
 
 // Returns false if the frame is lost.
-static __always_inline bool copy_frame(struct xdp_md* context, struct XdpRingState* state,
-                                       __u32 cpu) {
+static __always_inline bool copy_frame(struct xdp_md* context, struct XdpRingState* state) {
   const __u8* frame = (void*)(long)context->data;
   __u64 max_length = kXdpMaxSnapshotLength;
   if (frame + kXdpShortSnapshotLength <= (__u8*)(long)context->data_end) {
     max_length = choose_snapshot_length(frame);
     if (max_length == kXdpShortSnapshotLength) {
-      __u8* record = reserve_record(state, cpu, kXdpLineSize);
+      __u8* record = reserve_record(state, kXdpLineSize);
       if (!record) return false;
       // memcpy() would move single bytes, because the compiler does not know the alignment.
       *(__u32*)(record + kXdpRecordHeaderSize) = *(const __u32*)frame;
@@ -132,7 +159,7 @@ static __always_inline bool copy_frame(struct xdp_md* context, struct XdpRingSta
     }
   }
   // The verifier needs room for the largest record.
-  __u8* record = reserve_record(state, cpu, kXdpMaxSnapshotLength + kXdpLineSize);
+  __u8* record = reserve_record(state, kXdpMaxSnapshotLength + kXdpLineSize);
   __u64 length = bpf_xdp_get_buff_len(context);
   if (length > max_length) length = max_length;
   // The verifier of Linux 6.1 loses the bounds if the compiler combines these two tests.
@@ -149,7 +176,7 @@ SEC("xdp.frags")
 int bifrost_capture(struct xdp_md* context) {
   const __u32 cpu = bpf_get_smp_processor_id();
   struct XdpRingState* state = bpf_map_lookup_elem(&states, &cpu);
-  if (state && !copy_frame(context, state, cpu)) ++state->drop_count;
+  if (state && !copy_frame(context, state)) ++state->drop_count;
   if (settings.discards_frames) return XDP_DROP;
   bpf_tail_call(context, &stages, kXdpLimiterStage);
   return XDP_PASS;

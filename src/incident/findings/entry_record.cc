@@ -370,15 +370,15 @@ void EntryRecord::add_missing_rates(const SampleStream& stream, const RoundOutco
     const bool is_counted =
         stream.source == SampleSource::kLinks && count && count->offered_pps > 0;
     if (rates_.get_rate(link).pps > 0) {
-      // Uploads can name a flood that began after the victim's rounds, but may span a longer time.
+      // Uploads can name a flood that began after the victim's rounds.
       const bool is_uploaded =
           stream.source == SampleSource::kOffered && count &&
           link.direction == wire::DIRECTION_IN &&
           rates_.get_rate(link).pps < entry.sample_fraction * rates_.get_total_pps() / 2;
       if ((is_counted || is_uploaded) && is_named(entries_.at(link))) {
-        rates_.raise_packet_count(
-            link, entry.confirmation.match_count, first_entry_fraction,
-            is_uploaded ? rates_.convert_count(count->offered_pps, find_count) : INFINITY);
+        // `stream` may span more time than the victim's rounds, so `count` bounds the rate.
+        rates_.raise_packet_count(link, entry.confirmation.match_count, first_entry_fraction,
+                                  rates_.convert_count(count->offered_pps, find_count));
       }
     } else if (is_counted || rates_.get_total_pps() > 0) {
       const double counted_pps = count ? rates_.convert_count(count->offered_pps, find_count) : 0;

@@ -125,6 +125,7 @@ bool FindingsRecorder::is_snapshot_due(const IncidentRecord& record, IncidentRep
     add_stored_findings(record, stored);
     state.stored.add_findings(stored.findings);
     replica.get_limit_history().merge_history(stored.findings);
+    replica.set_stored_reflections(stored.findings.reflections());
     replica.get_timeline().merge_stored_timelines(stored.timelines);
   }
   wire::IncidentFindings history;

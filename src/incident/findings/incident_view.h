@@ -46,6 +46,7 @@ struct IncidentView {
   std::optional<PacketRate> capacity;
   std::optional<BitRate> link_capacity;
   std::vector<Prefix> exempt_sources;
+  std::optional<LinkId> scrubber_link;
 
   // Only for an incident that a release before 0.4.0 measured.
   std::optional<WallTime> onset;
@@ -55,6 +56,7 @@ struct IncidentView {
   std::optional<PacketRate> peak_rate;  // The highest offered rate.
   std::string driver_name;              // The replica that drives the incident, if any.
   wire::IncidentFindings findings;
+  bool awaits_findings = false;  // This replica has just started, and has only the stored ones.
   std::vector<UnreachedMember> unreached;
   std::vector<RatePoint> rate_history;  // Oldest first. Empty in a list of incidents.
   TargetTimelines timelines;            // Likewise.

@@ -11,15 +11,19 @@ wire::LimitState get_limit_state(const IncidentView& incident,
   const DirectedLink link = get_directed_link(entry);
   // A stored entry, or one from a driver before revision 2, has no state.
   const bool has_state = entry.limit_state() != wire::LIMIT_STATE_UNSPECIFIED;
-  for (const wire::IncidentFindings::Lease& lease : incident.findings.limits()) {
-    const std::optional<LimitKey> key = has_state ? std::nullopt : parse_limit_key(lease);
-    if (key && key->link == link && has_rule(lease.status().state()))
-      return wire::LIMIT_STATE_LIMITED;
-  }
+  const auto has_link_rule = [&] {
+    return std::ranges::any_of(incident.findings.limits(), [&](const auto& lease) {
+      const std::optional<LimitKey> key = parse_limit_key(lease);
+      return key && key->link == link && has_rule(lease.status().state());
+    });
+  };
+  if (!has_state && has_link_rule()) return wire::LIMIT_STATE_LIMITED;
   // Without its count, an entry may still carry the flood that the victim receives.
   const bool may_be_flooded = (!has_state && !entry.has_flood_ended()) ||
                               (entry.is_offered_unknown() && incident.findings.is_flooded());
   if (entry.verdict() != wire::VERDICT_FLOOD || !may_be_flooded) return wire::LIMIT_STATE_NO_FLOOD;
+  // A new driver's plan has no state for an inherited entry until its evidence or count arrives.
+  if (has_link_rule()) return wire::LIMIT_STATE_LIMITED;
   const auto is_lift = [&](const LinkOverride& choice) {
     return choice.mode() == LinkOverride::MODE_LIFTED && get_directed_link(choice) == link;
   };

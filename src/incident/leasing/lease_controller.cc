@@ -18,27 +18,12 @@
 namespace bifrost {
 namespace {
 
-// Another replica of the member may learn of an order's result this much later.
-constexpr Duration kMaxReportLag = 1s;
-// If an unknown duplicate's lease ends early, another replica has probably closed that duplicate.
-// The close gets this long to arrive before the limit is ordered again.
-constexpr Duration kCloseArrivalDelay = 3s;
-// A changed rate is sent before the next renewal only if it differs by this factor.
-constexpr double kMinRateChangeFactor = 1.3;
 constexpr double kMinClassReductionFactor = 3;
 // A high rate is a victim's capacity, and each percent that it lacks drops as many clients' SYNs.
 constexpr double kMinHighRateRaiseFactor = 1.02;
 constexpr double kMinHighRateRaisePps = 100;
 // Likewise, each percent that it has too much overloads the victim.
 constexpr double kMinHighRateReductionFactor = 1.03;
-constexpr size_t kMaxLeasesPerMember = 1024;
-// Each other replica, and each lost disk, can leave one duplicate that this replica lacks.
-constexpr size_t kMaxAdoptedIdsPerMember = 8;
-
-LeaseKind get_lease_kind(const wire::Limit& limit) {
-  if (limit.placement() == wire::PLACEMENT_REDIRECT) return LeaseKind::kRedirect;
-  return limit.filter().has_source() ? LeaseKind::kSourceLimit : LeaseKind::kLimit;
-}
 
 // The clients' rate is an estimate, so a class is lowered more reluctantly than it is raised.
 bool needs_update(const TrackedLease& lease, const DesiredLimit& desired) {
@@ -152,170 +137,6 @@ bool LeaseController::is_shared_with_host(const LeaseKey& key) const {
   return scope_.sole_member && key.rule.destination != filter_.destination;
 }
 
-// A member can invent leases and ids, so each has its own bounds.
-bool LeaseController::has_room_for(const LeaseKey& key) const {
-  size_t lease_count = 0;
-  std::set<std::string_view> adopted_ids{key.incident_id};
-  for (const LeaseKey& other : lease_set_.find_member_leases(key.link.asn) | std::views::keys) {
-    ++lease_count;
-    if (!is_own_id(other.incident_id)) adopted_ids.insert(other.incident_id);
-  }
-  return lease_count < kMaxLeasesPerMember &&
-         (is_own_id(key.incident_id) || adopted_ids.size() <= kMaxAdoptedIdsPerMember);
-}
-
-std::optional<LeaseKey> LeaseController::parse_key(Asn asn, const wire::LeaseStatus& status) const {
-  const wire::Limit& limit = status.limit();
-  if (get_lease_kind(limit) != kind_) return std::nullopt;
-  const auto rule = from_wire(limit.filter());
-  if (!rule || !validate_name(limit.link()) || !validate_name(status.incident_id()) ||
-      !wire::Direction_IsValid(limit.direction())) {
-    return std::nullopt;
-  }
-  LeaseKey key{{asn, LinkId{limit.link()}, limit.direction()}, *rule, status.incident_id()};
-  return owns_lease(key) ? std::optional(std::move(key)) : std::nullopt;
-}
-
-void LeaseController::record_status(const LeaseKey& key, const wire::LeaseStatus& status,
-                                    TimePoint time) {
-  const double rate_pps = status.limit().rate_pps();
-  const wire::ClassRates& classes = status.limit().classes();
-  const auto is_rate = [](double pps) { return std::isfinite(pps) && pps >= 0; };
-  if (!wire::LeaseState_IsValid(status.state()) || !is_rate(rate_pps) ||
-      !is_rate(classes.verified_pps()) || !is_rate(classes.retransmitted_pps())) {
-    return;
-  }
-  const bool is_new = !leases_.contains(key);
-  if (is_new && !has_room_for(key)) return;
-  if (status.revocation_id() != 0) {
-    uint64_t& revocation_id = members_[key.link.asn].revocation_id;
-    revocation_id = std::max(revocation_id, status.revocation_id());
-  }
-  TrackedLease& lease = track_lease(key);
-  if (is_new && status.limit().lacks_flood()) {
-    lease.flood_time -= kMaxRuleLifetime;
-    lease.is_foreign_override = true;
-  }
-  const bool was_held = lease.is_held();
-  const bool was_in_force = lease.is_in_force();
-  if (!lease.status || lease.status->state() != status.state()) {
-    spdlog::info(
-        "incident {}: {} at {} link {} is {}{}", incident_id_,
-        kind_ != LeaseKind::kRedirect ? fmt::format("limit of {:.0f} pps", rate_pps) : "redirect",
-        key.link.asn, key.link.id, to_string(status.state()),
-        status.detail().empty() ? "" : ": " + quote_text(status.detail()));
-  }
-  const bool is_lowered =
-      was_in_force && kMinRateChangeFactor * rate_pps < lease.status->limit().rate_pps();
-  const bool has_new_rate = was_held && rate_pps != lease.status->limit().rate_pps();
-  lease.status = bound_lease_status(status, key.rule);
-  if (lease.is_in_force() != was_in_force || is_lowered) lease.state_time = loop_.now();
-  const TimePoint assumed_expiry_time = lease.expiry_time;
-  lease.confirmed_expiry_time.reset();
-  lease.expiry_time = time + std::min<Duration>(std::chrono::milliseconds(status.expires_in_ms()),
-                                                kMaxRuleLifetime);
-  if (!lease.is_held()) return;
-  // Another driver has ordered the lease, or changed its rate.
-  if ((!was_held || has_new_rate) && lease.last_order_time < time)
-    lease.requested = lease.status->limit();
-  const TimePoint renewal_time =
-      lease.expiry_time - (kDefaultLeaseLifetime - kLeaseRenewalInterval);
-  if (is_shared_with_host(key)) {
-    // Renews only if that driver does not, as with a smaller aggregate's lease.
-    lease.next_order_time = std::max(lease.expiry_time - kDefaultLeaseLifetime / 2,
-                                     lease.last_order_time + kMaxRetryDelay);
-    lease.requested = lease.status->limit();
-  } else if (!was_held) {
-    lease.next_order_time = renewal_time;
-  } else if (lease.expiry_time < assumed_expiry_time - kOrderTimeout) {
-    // An inherited expiry is too late by the time that the report waited at a paused replica.
-    lease.next_order_time = std::min(lease.next_order_time, renewal_time);
-  }
-}
-
-void LeaseController::record_report(Asn asn, const wire::EnforcementReport& report,
-                                    TimePoint query_time) {
-  MemberState& member = members_[asn];
-  if (member.nonce_time > query_time) return;
-  member.store_nonce(report.nonce(), loop_.now());
-  member.nonce_time = query_time;
-  member.has_refused_query = false;
-  member.reads_further_orders = report.reads_further_orders();
-  lease_set_.set_report(asn, bound_enforcement_report(report));
-  LeaseSet::ExpiredLeases& expired = lease_set_.get_expired_leases();
-  std::erase_if(expired, [&](const auto& element) { return element.first.asn == asn; });
-  for (const auto& status : report.expired_leases() | std::views::take(kMaxLeasesPerMember)) {
-    if (const auto key = parse_key(asn, status))
-      expired[key->link] = bound_lease_status(status, key->rule);
-  }
-  const bool may_be_outdated =
-      member.has_order_in_flight || member.last_answer_time > query_time - kMaxReportLag;
-
-  std::set<LeaseKey> reported_keys;
-  for (const wire::LeaseStatus& status : report.leases()) {
-    const auto key = parse_key(asn, status);
-    if (!key) continue;
-    if (const auto known = leases_.find(*key); known != leases_.end() && known->second.status) {
-      // An outdated report cannot have a higher count, and retried orders may outdate every report.
-      if (known->second.status->dropped_packet_count() < status.dropped_packet_count() &&
-          std::exchange(known->second.reported_drop_count, status.dropped_packet_count()) !=
-              status.dropped_packet_count()) {
-        known->second.drop_time = query_time;
-      }
-      if (may_be_outdated) continue;
-    }
-    reported_keys.insert(*key);
-    record_status(*key, status, query_time);
-  }
-  // Without a nonce, the responder had no enforcer to ask.
-  if (may_be_outdated || report.nonce().empty()) return;
-  for (auto& [key, lease] : lease_set_.find_member_leases(asn)) {
-    if (!lease.is_held() || reported_keys.contains(key)) continue;
-    if (!is_own_id(key.incident_id) && lease.expiry_time > loop_.now()) {
-      member.next_order_time = loop_.now() + kCloseArrivalDelay;
-    }
-    lease.expiry_time = query_time;
-  }
-}
-
-void LeaseController::record_query_refusal(Asn asn) {
-  for (auto& [key, lease] : lease_set_.find_member_leases(asn)) {
-    if (!lease.is_held()) continue;
-    members_[asn].has_refused_query = true;
-    lease.next_order_time = std::min(lease.next_order_time, lease.last_order_time + kMaxRetryDelay);
-  }
-}
-
-void LeaseController::inherit_lease(const wire::IncidentFindings::Lease& lease,
-                                    TimePoint report_time) {
-  if (const auto key = parse_key(Asn{lease.asn()}, lease.status())) {
-    record_status(*key, lease.status(), report_time);
-    // A pulse may have passed since the report, so only a recent one continues the hold time.
-    if (leases_.contains(*key) && report_time > loop_.now() - kEvidenceWindow) {
-      leases_.at(*key).flood_time = report_time - 1ms * lease.flood_age_ms();
-    }
-  }
-}
-
-MemberNonces LeaseController::list_nonces() const {
-  MemberNonces nonces;
-  for (const auto& [asn, member] : members_) {
-    if (member.nonce.empty() || lease_set_.find_member_leases(asn).empty()) continue;
-    wire::MemberNonce& message = *nonces.Add();
-    message.set_asn(asn.value);
-    message.set_nonce(member.nonce);
-    message.set_age_ms(to_milliseconds(loop_.now() - member.nonce_arrival_time));
-  }
-  return nonces;
-}
-
-void LeaseController::inherit_nonces(const MemberNonces& nonces, TimePoint arrival_time) {
-  for (const wire::MemberNonce& message : nonces) {
-    members_[Asn{message.asn()}].store_nonce(message.nonce(),
-                                             arrival_time - 1ms * message.age_ms());
-  }
-}
-
 void LeaseController::expire_leases() {
   std::erase_if(leases_, [&](const auto& element) {
     return !owns_lease(element.first) && !members_[element.first.link.asn].has_order_in_flight;
@@ -340,7 +161,7 @@ void LeaseController::send_orders(const DesiredLimits& desired, bool may_create)
           return element.second.is_held() && (element.first.rule == key.rule ||
                                               adds_only_exemptions(element.first.rule, key.rule));
         });
-    if (is_held || (may_create && limit.evidence != nullptr)) {
+    if (is_held || (may_create && limit.may_create_lease())) {
       primary_keys.emplace(key, select_primary_lease(key));
     }
   }
@@ -361,8 +182,11 @@ void LeaseController::send_orders(const DesiredLimits& desired, bool may_create)
     const DesiredLimit* limit = find_value(desired, key);
     lease.is_desired = limit != nullptr;
     if (limit != nullptr) {
-      if (limit->corrects_flood_time || limit->flood_time > lease.flood_time)
+      if (limit->corrects_flood_time || limit->flood_time > lease.flood_time) {
         lease.flood_time = limit->flood_time;
+        if (!limit->count && limit->evidence == nullptr)
+          lease.assumed_flood_time = lease.flood_time;
+      }
       lease.pause = limit->pause;
       lease.is_foreign_override = false;
       lease.count = limit->count;
@@ -391,9 +215,25 @@ void LeaseController::send_orders(const DesiredLimits& desired, bool may_create)
       send_order(target.first, target.second, std::move(plan), desired);
     } else if (!member.nonce.empty() && requester_.is_one_way()) {
       send_one_way_order(target.first, target.second, std::move(plan), desired);
+    } else if (!member.nonce.empty()) {
+      send_urgent_renewals(target.first, target.second, std::move(plan), desired);
     }
   }
   schedule_next_order();
+}
+
+// Such a renewal needs only its own delivery, and not a count report's before it. A member of
+// protocol revision 1 refuses it, but its answer has a nonce for the retry.
+void LeaseController::send_urgent_renewals(Asn asn, const std::string& incident_id, OrderPlan plan,
+                                           const DesiredLimits& desired) {
+  std::erase_if(plan.limits, [&](const LeaseKey& key) {
+    const TrackedLease& lease = leases_.at(key);
+    return !lease.is_held() || lease.expiry_time > loop_.now() + kUrgentRenewalMargin;
+  });
+  if (plan.limits.empty()) return;
+  plan.withdrawals.clear();
+  plan.has_aged_nonce = true;
+  send_order(asn, incident_id, std::move(plan), desired);
 }
 
 // Such an order can renew and withdraw leases, but create none. It is assumed to succeed.
@@ -401,7 +241,7 @@ void LeaseController::send_one_way_order(Asn asn, const std::string& incident_id
                                          const DesiredLimits& desired) {
   std::erase_if(plan.limits, [&](const LeaseKey& key) { return !leases_.at(key).is_held(); });
   if (plan.limits.empty() && plan.withdrawals.empty()) return;
-  plan.is_one_way = true;
+  plan.has_aged_nonce = true;
   send_order(asn, incident_id, plan, desired);
   for (const LeaseKey& key : plan.limits) {
     TrackedLease& lease = leases_.at(key);

@@ -57,7 +57,8 @@ class LeaseController {
   bool needs_frequent_nonces(Asn asn) const;
   // The member has refused a query, so only the answer to an order can report a lease's end.
   void record_query_refusal(Asn asn);
-  // Takes over a lease that the previous driver reported at `report_time`.
+  // Takes over a lease that the previous driver reported at `report_time`. Of a known lease, it
+  // takes only the flood's age, and only until this driver has seen the flood itself.
   void inherit_lease(const wire::IncidentFindings::Lease& lease, TimePoint report_time);
 
   // Also forgets, without a withdrawal, the leases that now belong to another target.
@@ -95,7 +96,7 @@ class LeaseController {
   struct OrderPlan {
     std::vector<LeaseKey> limits;
     std::vector<LeaseKey> withdrawals;
-    bool is_one_way = false;
+    bool has_aged_nonce = false;
     bool is_renewal = true;  // It only extends leases.
   };
 
@@ -114,6 +115,8 @@ class LeaseController {
   void schedule_next_order();
   void send_one_way_order(Asn asn, const std::string& incident_id, OrderPlan plan,
                           const DesiredLimits& desired);
+  void send_urgent_renewals(Asn asn, const std::string& incident_id, OrderPlan plan,
+                            const DesiredLimits& desired);
   void send_order(Asn asn, const std::string& incident_id, OrderPlan plan,
                   const DesiredLimits& desired);
   wire::LimitOrder build_limit_order(const LeaseKey& key, const DesiredLimit& limit, TimePoint now);

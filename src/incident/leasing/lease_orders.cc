@@ -61,8 +61,11 @@ void LeaseController::schedule_next_order() {
     add_time(member.next_order_time);
     add_time(lease.next_withdrawal_time);
     const bool has_nonce = member.nonce_time >= lease.next_order_time - kMaxNonceAge;
-    if (has_nonce || member.has_refused_query || requester_.is_one_way())
+    if (has_nonce || member.has_refused_query || requester_.is_one_way()) {
       add_time(lease.next_order_time);
+    } else if (lease.is_held()) {
+      add_time(std::max(lease.next_order_time, lease.expiry_time - kUrgentRenewalMargin));
+    }
   }
   for (const LeaseKey& key : update_keys_) {
     if (const auto lease = leases_.find(key); lease != leases_.end())
@@ -81,7 +84,8 @@ void LeaseController::send_order(Asn asn, const std::string& incident_id, OrderP
   std::ranges::stable_sort(plan.limits, std::greater<>{},
                            [&](const LeaseKey& key) { return get_limit(key).get_peak_pps(); });
   wire::Request request;
-  request.set_priority(wire::PRIORITY_ORDER);
+  const bool is_routine = plan.is_renewal && !plan.has_aged_nonce;
+  request.set_priority(is_routine ? wire::PRIORITY_LATER_ROUND : wire::PRIORITY_ORDER);
   request.set_incident_id(incident_id);
   wire::Order& order = *request.mutable_order();
   order.set_incident_id(incident_id);
@@ -89,7 +93,7 @@ void LeaseController::send_order(Asn asn, const std::string& incident_id, OrderP
   order.set_revocation_id(members_[asn].revocation_id);
   // Without a nonce, the order only asks for the state of its leases.
   if (members_[asn].nonce_time >= now - kMaxNonceAge) order.set_nonce(members_[asn].nonce);
-  if (plan.is_one_way) {
+  if (plan.has_aged_nonce) {
     const Duration age = now - members_[asn].nonce_arrival_time;
     order.set_nonce(members_[asn].nonce);
     order.set_nonce_age_ms(to_milliseconds(age - age / kAlertAgeDriftDivisor));
@@ -170,6 +174,11 @@ void LeaseController::handle_answer(Asn asn, const OrderPlan& plan, const wire::
     const std::optional<wire::LeaseStatus>& previous = leases_.at(key).status;
     member.has_news |= !previous || previous->state() != status->state() ||
                        previous->limit().rate_pps() != status->limit().rate_pps();
+    // Without count reports, only the drops show that the flood lasts.
+    if (plan.has_aged_nonce && previous &&
+        previous->dropped_packet_count() < status->dropped_packet_count()) {
+      leases_.at(key).drop_time = order_time;
+    }
     record_order_result(key, *status++, order_time);
   }
   for (const LeaseKey& key : plan.withdrawals) {

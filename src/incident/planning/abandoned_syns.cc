@@ -62,6 +62,27 @@ bool hides_retransmissions(const PlanInput& input, const SampleStream& stream,
              get_count_fraction(input, stream, entry, group_index) * count->offered_pps / 2;
 }
 
+uint32_t count_concurrent_completions(const PlanInput& input, const SampleStream& stream,
+                                      const ConfirmedEntry& entry, size_t group_index) {
+  constexpr double kIntervalFraction = 0.8;  // See FailureInterval.
+  const LinkTraffic& traffic = entry.traffic[group_index];
+  const DirectedLink& link = entry.key.link;
+  if (traffic.incomplete_count < kMinGroupSampleCount || !has_outbound_syn_rule(input) ||
+      !input.leases.find_link_leases(link).empty()) {
+    return traffic.complete_count;
+  }
+  const auto count =
+      input.counts.find_count(link, stream.found_groups[group_index].filter, input.now);
+  if (!count || get_count_fraction(input, stream, entry, group_index) * count->offered_pps <=
+                    count->ceiling_pps.value_or(INFINITY)) {
+    return traffic.complete_count;
+  }
+  // A link without any completion would count as one without clients.
+  const double concurrent_count =
+      static_cast<double>(entry.groups[group_index].failures.complete_count) / kIntervalFraction;
+  return std::min(traffic.complete_count, static_cast<uint32_t>(concurrent_count) + 1);
+}
+
 bool fails_behind_other_rule(const PlanInput& input, const DirectedLink& link,
                              const TrafficGroup& group, const LinkTraffic& traffic) {
   constexpr uint32_t kMinIncompleteCount = 10;

@@ -18,6 +18,13 @@ bool shows_abandoned_syns(const PlanInput& input, const SampleStream& stream,
 bool hides_retransmissions(const PlanInput& input, const SampleStream& stream,
                            const ConfirmedEntry& entry, size_t group_index);
 
+// Returns the number of the link's completed handshakes that count against its failed ones. Once an
+// outbound rule hides a flood, its failures stop, while the clients' handshakes from before the
+// flood and from behind that rule fill the window. Above the link's ceiling, only those of the
+// failures' time count.
+uint32_t count_concurrent_completions(const PlanInput& input, const SampleStream& stream,
+                                      const ConfirmedEntry& entry, size_t group_index);
+
 // The bias of classes on the link of another incident's SYN rule. True if the link is above its
 // ceiling, and more of its handshakes fail than those of clients do.
 bool fails_behind_other_rule(const PlanInput& input, const DirectedLink& link,

@@ -35,6 +35,19 @@ InseparableLoad sum_inseparable_load(const VictimLoad& load, std::span<const Tra
   return sum;
 }
 
+// Returns what the victim receives of the other vectors' floods. Infinite if that is unknown.
+double sum_other_flood_pps(const VictimLoad& load, Vector vector) {
+  if (load.delivered_pps.empty()) return INFINITY;
+  double sum_pps = 0;
+  for (const auto& [other, pps] : load.delivered_pps) {
+    if (other == vector) continue;
+    const auto unlimited = load.unlimited_rates.find(other);
+    sum_pps +=
+        unlimited == load.unlimited_rates.end() ? pps : std::max(0.0, pps - unlimited->second.pps);
+  }
+  return sum_pps;
+}
+
 }  // namespace
 
 FloodFigures share_capacity(FloodFigures figures, const VictimCapacity& capacity,
@@ -71,15 +84,20 @@ FloodFigures share_capacity(FloodFigures figures, const VictimCapacity& capacity
       std::max(0.0, group.ceiling_pps.value_or(0) / 2 - unlimited_vector_pps);
   const double used_fraction =
       1 - kMaxHeadroomFraction * unlimited.pps / std::max(1.0, unlimited.pps + limited_client_pps);
+  // A rule takes its link's part of `flood_pps`. This factor gives a rate to this vector alone.
+  const double vector_pps = inseparable.vector_pps - unlimited_vector_pps - idle_peak_pps;
+  const double vector_factor = vector_pps > 0 ? std::max(1.0, flood_pps / vector_pps) : 1;
   std::optional<double> available_pps;
   if (capacity.has_packet_rate(group)) {
-    available_pps = used_fraction * capacity.packet_rate->pps - unlimited_vector_pps;
+    // The rules of another vector leave their part unused if their links have no clients, or if
+    // classes separate those.
+    const double shared_pps = used_fraction * capacity.packet_rate->pps - unlimited_vector_pps;
+    available_pps =
+        std::max(shared_pps, vector_factor * (shared_pps - sum_other_flood_pps(load, vector)));
   } else if (const auto service = capacity.services.find(vector);
              service != capacity.services.end()) {
-    const double vector_pps = inseparable.vector_pps - unlimited_vector_pps - idle_peak_pps;
-    available_pps =
-        (used_fraction * service->second.estimate_capacity_pps() - unlimited_vector_pps) *
-        flood_pps / (vector_pps > 0 ? std::min(flood_pps, vector_pps) : flood_pps);
+    available_pps = vector_factor * (used_fraction * service->second.estimate_capacity_pps() -
+                                     unlimited_vector_pps);
   }
   if (capacity.line_rate && inseparable.total.line_bps > 0 &&
       (available_pps || capacity.is_bounded_by_link(vector))) {

@@ -19,6 +19,8 @@ struct VictimLoad {
   std::set<LimitKey> crowded_links;
   // What the victim receives from the groups and links that need no rule.
   std::map<Vector, TrafficRate> unlimited_rates;
+  // All that it receives, behind the limits. Empty before the samples have been traced.
+  std::map<Vector, double> delivered_pps;
   double limited_peak_pps = 0;  // Of all leases.
   double idle_peak_pps = 0;     // The part of that from leases without a current flood.
 };

@@ -38,7 +38,7 @@ struct OwnCount {
 
 struct DesiredLimit {
   wire::Limit limit;
-  const SampleSet* evidence = nullptr;      // Without it, an existing lease can only be renewed.
+  const SampleSet* evidence = nullptr;      // See may_create_lease().
   TimePoint flood_time = TimePoint::min();  // The latest sign of the flood.
   std::optional<LinkCount> count;           // Of the rule's match.
   LimitOverlaps overlaps;
@@ -55,6 +55,8 @@ struct DesiredLimit {
   // A member without capacity may end these to make room, because this rule matches their floods.
   std::vector<std::string> replaceable_lease_ids;
 
+  // The member of a sampled link checks its own exporter instead of the order's samples.
+  bool may_create_lease() const { return evidence != nullptr || (count && count->is_sampled); }
   double get_peak_pps() const { return count ? count->peak_pps : 0; }
 };
 

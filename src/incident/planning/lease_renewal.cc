@@ -247,9 +247,10 @@ std::optional<DesiredLimit> keep_limit(const PlanInput& input, const Verdicts& v
     return std::nullopt;
   }
   // An approval creates a new rule, which needs as recent a flood as any other.
-  const Duration hold_time = lease.status->state() == wire::LEASE_STATE_AWAITING_APPROVAL
-                                 ? kMaxFloodSampleAge
-                                 : kLimitHoldTime;
+  const Duration hold_time =
+      lease.status->state() == wire::LEASE_STATE_AWAITING_APPROVAL || !lease.is_held()
+          ? kMaxFloodSampleAge
+          : kLimitHoldTime;
   if (flood_time <= input.now - hold_time && !is_ordered(input, mode, desired, lease))
     return std::nullopt;
   return desired;

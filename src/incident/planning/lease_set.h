@@ -34,6 +34,8 @@ struct TrackedLease {
   // The times of observations. A lease that another process ordered starts with its discovery.
   TimePoint discovery_time = state_time;
   TimePoint flood_time = state_time;
+  // Equals `flood_time` unless this driver has counted or sampled the flood at that time.
+  TimePoint assumed_flood_time = state_time;
   TimePoint count_time = state_time;
   TimePoint drop_time = state_time;  // When the rule's drop counter last changed.
   std::optional<LinkCount> count;

@@ -51,13 +51,21 @@ void order_limit(const PlanInput& input, const Verdicts& verdicts, DesiredLimits
     add_limit(largest->first, largest->second);
 }
 
+// The outbound limit that replaces such a lease drops the link's headers, so only its counts can
+// show that the flood lasts.
+bool is_declined_on_sampled_link(const PlanInput& input, const LeaseKey& key,
+                                 const TrackedLease& lease) {
+  return lease.is_declined() &&
+         input.counts.find_count(key.link, key.rule, input.now).value_or(LinkCount{}).is_sampled;
+}
+
 }  // namespace
 
 DesiredLimits reconcile_leases(const PlanInput& input, const Verdicts& verdicts,
                                const LeaseIndex& lease_index) {
   DesiredLimits limits;
   for (const auto& [key, lease] : input.leases.get_leases()) {
-    if (!lease.is_held()) continue;
+    if (!lease.is_held() && !is_declined_on_sampled_link(input, key, lease)) continue;
     if (auto limit = keep_limit(input, verdicts, {key.link, key.rule}, lease))
       limits.insert_or_assign({key.link, key.rule}, std::move(*limit));
   }

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "evidence/member_balance.h"
 #include "incident/planning/abandoned_syns.h"
 #include "incident/planning/limit_overlaps.h"
 #include "packet/filter_algebra.h"
@@ -21,12 +22,29 @@ bool is_narrower_vector(const TrafficFilter& rule, const TrafficFilter& filter) 
 // A rule on all ACKs makes the link's clients look like a SYN flood. Only as many handshakes count
 // as had the chance to complete.
 void remove_dropped_handshakes(double passed_ack_fraction, LinkTraffic& traffic) {
+  // The ACKs that pass are a random number. Of this mean, none does with probability 5e-5.
+  constexpr uint32_t kMinTrialCount = 10;
   const auto trial_count = uint32_t(passed_ack_fraction * traffic.get_handshake_count());
-  traffic.incomplete_count = trial_count - std::min(trial_count, traffic.complete_count);
+  traffic.incomplete_count = trial_count < kMinTrialCount
+                                 ? 0
+                                 : trial_count - std::min(trial_count, traffic.complete_count);
+}
+
+// True if a group is separable, or another vector is above the destination's ceiling.
+bool has_other_flood(const SampleStream& stream, size_t group_index) {
+  const std::vector<TrafficGroup>& groups = stream.found_groups;
+  for (size_t index = 0; index < std::min(groups.size(), stream.found.totals.size()); ++index) {
+    const TrafficGroup& group = groups[index];
+    if (group.plain_filter != groups[group_index].plain_filter && !group.is_outside_flood &&
+        stream.found.totals[index].delivered_pps > group.ceiling_pps.value_or(INFINITY)) {
+      return true;
+    }
+  }
+  return std::ranges::any_of(groups, is_separable);
 }
 
 // A flood that fills the victim's link also drops the ACKs of every entry's clients. If the
-// handshakes of `entry` may have failed for that reason, returns when the first signature was
+// handshakes of `entry` may have failed for that reason, returns when another group was first
 // limited, or TimePoint::min() if none is.
 std::optional<TimePoint> find_congestion_end(const PlanInput& input, const SampleStream& stream,
                                              const ConfirmedEntry& entry, size_t group_index) {
@@ -36,8 +54,7 @@ std::optional<TimePoint> find_congestion_end(const PlanInput& input, const Sampl
     const LinkTraffic& traffic = each.traffic[group_index];
     return traffic.incomplete_count > 0 && traffic.complete_count > 0;
   };
-  if (!is_affected(entry) || std::ranges::none_of(stream.found_groups, is_separable))
-    return std::nullopt;
+  if (!is_affected(entry) || !has_other_flood(stream, group_index)) return std::nullopt;
   size_t entry_count = 0;
   size_t affected_count = 0;
   for (const ConfirmedEntry& each : stream.found.entries) {
@@ -57,8 +74,31 @@ std::optional<TimePoint> find_congestion_end(const PlanInput& input, const Sampl
   return end_time.value_or(TimePoint::min());
 }
 
-// A SYN that an outbound rule drops behind the victim's probe gets no answer, like one to a closed
-// port.
+// The counts of a member's inbound links include what its rules there drop, which hides the own
+// traffic of its outbound link in the balance. A rule counts once the outbound count shows it.
+double bound_own_pps_behind_rules(const PlanInput& input, const SampleStream& stream,
+                                  const ConfirmedEntry& entry) {
+  const DirectedLink& link = entry.key.link;
+  const auto& rounds = stream.window.get_rounds();
+  if (link.direction != wire::DIRECTION_OUT || rounds.empty()) return entry.max_own_pps;
+  const TimePoint max_rule_time = rounds.back().result->get_query_time() - kMinComparableDuration;
+  std::map<DirectedLink, double> link_dropped_pps;  // The rules of one link may overlap.
+  for (const auto& [key, lease] : input.leases.find_member_leases(link.asn)) {
+    if (key.link.direction != wire::DIRECTION_IN || !lease.is_in_force() || !lease.count ||
+        lease.state_time > max_rule_time) {
+      continue;
+    }
+    // The clients that classes pass stay in the result. The samples' fraction removes them.
+    double& pps = link_dropped_pps[key.link];
+    pps = std::max(pps, lease.count->offered_pps - lease.status->limit().rate_pps());
+  }
+  double dropped_pps = 0;
+  for (const double pps : link_dropped_pps | std::views::values) dropped_pps += pps;
+  return dropped_pps > 0 ? bound_own_pps(rounds, link, false, dropped_pps) : entry.max_own_pps;
+}
+
+}  // namespace
+
 bool has_outbound_syn_rule(const PlanInput& input) {
   return std::ranges::any_of(input.leases.get_leases(), [](const auto& element) {
     const auto& [key, lease] = element;
@@ -66,8 +106,6 @@ bool has_outbound_syn_rule(const PlanInput& input) {
            lease.is_in_force();
   });
 }
-
-}  // namespace
 
 wire::Placement get_placement(EntryKind kind) {
   if (kind == EntryKind::kIngress) return wire::PLACEMENT_INGRESS;
@@ -154,10 +192,10 @@ double get_count_fraction(const PlanInput& input, const SampleStream& stream,
                            entry.traffic[group_index].incomplete_count > 0;
   if (has_sampled_rate && is_labelled) return own_fraction;
   // A signature without normal packets may get the rate test instead.
-  const double balance_pps =
-      std::min<double>(own_fraction * count->offered_pps, !has_sampled_rate    ? entry.max_own_pps
-                                                          : group.is_signature ? kCeilingMarginPps
-                                                                               : 0);
+  const double max_own_pps = !has_sampled_rate    ? bound_own_pps_behind_rules(input, stream, entry)
+                             : group.is_signature ? kCeilingMarginPps
+                                                  : 0;
+  const double balance_pps = std::min(own_fraction * count->offered_pps, max_own_pps);
   return std::min(1.0, std::max(balance_pps, entry.groups[group_index].min_pps) / count->peak_pps);
 }
 
@@ -167,6 +205,7 @@ LinkTraffic build_traffic(const PlanInput& input, const LeaseIndex& lease_index,
   LinkTraffic traffic = entry.traffic[group_index];
   traffic.has_transit = has_transit(input.streams, entry.key.link, get_placement(entry.key.kind));
   const GroupEvidence& evidence = entry.groups[group_index];
+  traffic.complete_count = count_concurrent_completions(input, stream, entry, group_index);
   const double passed_ack_fraction = input.counts.get_passed_ack_fraction(entry.key.link);
   const bool drops_acks = passed_ack_fraction < 1;
   if (drops_acks) remove_dropped_handshakes(passed_ack_fraction, traffic);

@@ -9,6 +9,10 @@ wire::Placement get_placement(EntryKind kind);
 
 bool is_catch_all_rule(const TrafficFilter& rule);
 
+// A SYN that an outbound rule drops behind the victim's probe gets no answer, like one to a closed
+// port.
+bool has_outbound_syn_rule(const PlanInput& input);
+
 // Returns `rule` with the current exempt sources.
 TrafficFilter update_exemptions(TrafficFilter rule, const IncidentSettings& settings);
 

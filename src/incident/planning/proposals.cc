@@ -1,5 +1,7 @@
 #include "incident/planning/proposals.h"
 
+#include <ranges>
+
 #include "common/protocol_limits.h"
 #include "incident/planning/link_overrides.h"
 #include "incident/planning/rate_allocation.h"
@@ -66,6 +68,15 @@ bool loses_more_than_it_saves(const PlanInput& input, const Verdicts& verdicts,
   return lost_pps > kMinHarmFactor * saved_pps + kMinHarmFraction * legitimate_pps;
 }
 
+// A new driver lacks the member's report, but an inherited dry run shows the feature too.
+bool supports_dry_runs(const LeaseSet& leases, const DirectedLink& link) {
+  return (leases.get_rule_support(link).features() & kFeatureCountOnly) != 0 ||
+         std::ranges::any_of(leases.find_link_leases(link) | std::views::values,
+                             [](const TrackedLease& lease) {
+                               return lease.is_held() && lease.status->limit().is_dry_run();
+                             });
+}
+
 wire::IncidentFindings::Proposal build_proposal(const LimitKey& key, const DesiredLimit& desired,
                                                 wire::ProposalReason reason) {
   wire::IncidentFindings::Proposal proposal;
@@ -85,8 +96,7 @@ Proposals withhold_limits(const PlanInput& input, const Verdicts& verdicts, Desi
   const auto find_reason = [&](const LimitKey& key,
                                const DesiredLimit& desired) -> std::optional<wire::ProposalReason> {
     if (mode == wire::REQUESTER_MODE_OBSERVE) {
-      if ((input.leases.get_rule_support(key.link).features() & kFeatureCountOnly) != 0)
-        return std::nullopt;
+      if (supports_dry_runs(input.leases, key.link)) return std::nullopt;
       return wire::PROPOSAL_REASON_OBSERVE_MODE;
     }
     if (desired.is_manual) return std::nullopt;

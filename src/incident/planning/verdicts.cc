@@ -246,6 +246,13 @@ Assessment assess_group(const PlanInput& input, const DirectedLink& link,
                         LinkTraffic traffic, double own_fraction, bool is_current) {
   Assessment assessment{&group, traffic, count_group(input.counts, link, groups, group, input.now)};
   assessment.traffic.ceiling_pps = input.counts.find_ceiling(link, group.filter);
+  // An outbound rule downstream drops clients too, so their completed rate understates them. A rule
+  // that followed it would leave too few handshakes to show the flood's end.
+  if (traffic.vector_complete_count > 0 && !traffic.has_transit && has_outbound_syn_rule(input)) {
+    const double peak_pps = get_earlier_peak_pps(assessment.traffic.ceiling_pps);
+    assessment.traffic.vector_client_pps =
+        std::max(traffic.vector_client_pps, std::min(peak_pps, group.usual_client_pps));
+  }
   if (std::optional<LinkCount>& count = assessment.count) {
     assessment.traffic.offered_pps = count->offered_pps *= own_fraction;
     assessment.traffic.peak_pps = count->peak_pps *= own_fraction;

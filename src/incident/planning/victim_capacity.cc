@@ -53,9 +53,13 @@ TrafficRate VictimCapacity::sum_normal_traffic() const {
   return background + get_vector_rate(normal_rates, wire::VECTOR_ANY);
 }
 
+bool VictimCapacity::loads_service(Vector vector) const {
+  return vector == wire::VECTOR_TCP_SYN || (vector == wire::VECTOR_UDP && has_udp_service);
+}
+
 bool VictimCapacity::is_bounded_by_link(Vector vector) const {
   constexpr double kMinVectorFraction = 0.01;
-  return vector != wire::VECTOR_TCP_SYN && (vector != wire::VECTOR_UDP || !has_udp_service) &&
+  return !loads_service(vector) &&
          get_vector_rate(normal_rates, vector).pps >= kMinVectorFraction * sum_normal_traffic().pps;
 }
 
@@ -133,7 +137,7 @@ std::optional<double> get_budget_fraction(const VictimCapacity& capacity,
         capacity.get_packet_fraction(group, sum_packet_load(groups, rates, group, is_any));
   } else if (const auto service = capacity.services.find(vector);
              service != capacity.services.end()) {
-    packet_fraction = vector_rate.pps / service->second.estimate_capacity_pps();
+    packet_fraction = vector_rate.pps / service->second.get_budget_pps();
   }
   const std::optional<double> fraction = std::max(line_fraction, packet_fraction);
   // One capacity does not bound the other, but an inseparable group's rule would pass it anyway.
@@ -146,8 +150,11 @@ std::optional<double> get_budget_fraction(const VictimCapacity& capacity,
       get_equivalent_pps(vector_rate + other_ports,
                          get_vector_rate(capacity.normal_rates, vector) + other_ports) /
       std::max(1.0, *group.ceiling_pps);
+  // A rare vector can rise by far more than the crowd does, as when many connections begin at once.
+  const bool shares_budget =
+      client_growth > 1 ? !capacity.loads_service(vector) : capacity.is_bounded_by_link(vector);
   if (const TrafficRate normal = capacity.sum_normal_traffic();
-      !is_separable(group) && normal.pps > 0 && capacity.is_bounded_by_link(vector)) {
+      !is_separable(group) && normal.pps > 0 && shares_budget) {
     ceiling_fraction =
         std::min(ceiling_fraction,
                  get_equivalent_pps(total_rate + capacity.background, normal) / (2 * normal.pps));

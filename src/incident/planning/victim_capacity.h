@@ -42,9 +42,10 @@ struct VictimCapacity {
   bool has_packet_rate(const TrafficGroup& group) const;
   // Returns the destination's normal traffic of all vectors.
   TrafficRate sum_normal_traffic() const;
-  // True if the victim's link alone bounds how much of `vector` it should receive. A service does
-  // not handle as many SYNs or datagrams as its link carries, and a link that is full of a rare
-  // vector's flood endangers far more clients than it spares.
+  // A service does not handle as many SYNs or datagrams as its link carries.
+  bool loads_service(Vector vector) const;
+  // True if the victim's link alone bounds how much of `vector` it should receive. A link that is
+  // full of a rare vector's flood endangers far more clients than it spares.
   bool is_bounded_by_link(Vector vector) const;
   // Returns the part of `line_rate` that `rate` and the background take.
   std::optional<double> get_line_fraction(TrafficRate rate) const;
@@ -59,8 +60,8 @@ std::vector<TrafficRate> measure_group_rates(std::span<const TrafficGroup> group
                                              std::span<const LimitedTraffic> limited);
 
 // Returns the load as a multiple of the budget of the group at `index`: the known capacities,
-// or else the ceiling of its vector at its normal packet size, or twice all normal traffic if only
-// the link bounds an inseparable group. Absent if none is known. `rates`
+// or else the ceiling of its vector at its normal packet size, or twice all normal traffic for an
+// inseparable group that loads no service. Absent if none is known. `rates`
 // has one element per group. `client_growth` multiplies the ceiling.
 std::optional<double> get_budget_fraction(const VictimCapacity& capacity,
                                           std::span<const TrafficGroup> groups,

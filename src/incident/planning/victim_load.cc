@@ -24,6 +24,14 @@ double get_entering_fraction(const PlanInput& input, const DirectedLink& link,
   return input.leases.find_link_leases(link).empty() ? get_own_fraction(input, link, filter) : 1;
 }
 
+// A boundary and the entries behind it count the same packets, and a window has both after their
+// member has failed or returned. True for the side that the latest round lacks.
+bool is_superseded(const PlanInput& input, const ConfirmedEntry& entry, bool has_latest_boundary) {
+  return !entry.is_in_latest_round &&
+         (entry.key.kind == EntryKind::kBoundary ||
+          (has_latest_boundary && input.leases.find_link_leases(entry.key.link).empty()));
+}
+
 // Returns the group's rate on each link, and the mean size of its packets.
 std::pair<std::map<DirectedLink, double>, double> measure_link_rates(const PlanInput& input,
                                                                      const SampleStream& stream,
@@ -32,8 +40,14 @@ std::pair<std::map<DirectedLink, double>, double> measure_link_rates(const PlanI
   std::map<DirectedLink, double> link_pps;
   double sampled_pps = 0;
   double size_sum = 0;  // Weighted by pps.
+  const bool has_latest_boundary = std::ranges::any_of(stream.found.entries, [](const auto& entry) {
+    return entry.key.kind == EntryKind::kBoundary && entry.is_in_latest_round;
+  });
   for (const ConfirmedEntry& entry : stream.found.entries) {
-    if (entry.key.kind == EntryKind::kAdjacent || entry.traffic[index].sample_count == 0) continue;
+    if (entry.key.kind == EntryKind::kAdjacent || entry.traffic[index].sample_count == 0 ||
+        is_superseded(input, entry, has_latest_boundary)) {
+      continue;
+    }
     const DirectedLink& link = entry.key.link;
     double& pps = link_pps[link] = entry.traffic[index].delivered_pps;
     // Samples without rates leave only the counts.
@@ -112,13 +126,41 @@ std::vector<TrafficRate> cap_group_rates(std::span<const TrafficGroup> groups,
   return rates;
 }
 
+// Returns the factor by which a crowd multiplies a budget from the ceiling of `group`.
+double measure_crowd_growth(const TrafficGroup& group, const LinkLoads& loads) {
+  const double min_peak_pps = get_earlier_peak_pps(group.ceiling_pps) / kMaxPeakRatio;
+  return std::min(find_common_growth(loads, min_peak_pps), kMaxCrowdGrowth / 2);
+}
+
+// The same for the vector with the highest ceiling. The links of a rare vector have too few samples
+// to show a crowd.
+double measure_main_vector_growth(const PlanInput& input) {
+  const SampleStream& stream = *input.streams.front();
+  const auto group = std::ranges::max_element(stream.found_groups, {}, [](const auto& each) {
+    return each.is_signature || each.is_proven ? std::nullopt : each.ceiling_pps;
+  });
+  if (group == stream.found_groups.end() || group->is_signature || group->is_proven) return 1;
+  const size_t index = group - stream.found_groups.begin();
+  return measure_crowd_growth(
+      *group, build_link_loads(input, index, measure_link_rates(input, stream, index).first));
+}
+
 // The links with the highest growth get rules first, until the rest fit into the budget.
 void find_crowded_links(const PlanInput& input, size_t index, const LinkLoads& loads,
                         VictimLoad& load) {
   const std::vector<TrafficGroup>& groups = input.streams.front()->found_groups;
-  const double client_growth =
-      std::min(find_common_growth(loads, get_earlier_peak_pps(groups[index].ceiling_pps)),
-               kMaxCrowdGrowth / 2);
+  const TrafficGroup& group = groups[index];
+  const double own_growth = measure_crowd_growth(group, loads);
+  // If the whole load fits, no link needs a rule. SYNs also grow because a flood makes clients
+  // retransmit.
+  if (group.plain_filter.vector != wire::VECTOR_TCP_SYN &&
+      is_within_budget(get_budget_fraction(
+          input.capacity, groups, load.group_rates.at(SampleSource::kVictim), index, own_growth))) {
+    for (const DirectedLink& link : loads | std::views::keys)
+      load.crowded_links.insert({link, group.filter});
+    return;
+  }
+  const double client_growth = std::max(own_growth, measure_main_vector_growth(input));
   std::multimap<double, DirectedLink> links_by_growth;
   for (const auto& [link, link_load] : loads) links_by_growth.emplace(link_load.get_growth(), link);
   std::vector<std::pair<double, DirectedLink>> links(links_by_growth.begin(),
@@ -129,7 +171,7 @@ void find_crowded_links(const PlanInput& input, size_t index, const LinkLoads& l
                                                 client_growth));
   });
   for (const DirectedLink& link : std::ranges::subrange(links.begin(), end) | std::views::values)
-    load.crowded_links.insert({link, groups[index].filter});
+    load.crowded_links.insert({link, group.filter});
 }
 
 // A victim that ignores a copying flood seems to be saturated at its clients' rate. Real saturation
@@ -177,9 +219,14 @@ bool is_unlimited(const PlanInput& input, const VictimLoad& load, const Directed
           traffic.delivered_pps <= input.counts.find_ceiling(link, group.filter));
 }
 
-// Sets `unlimited_rates`, and `needs_rule` of the link loads.
+// Sets `unlimited_rates`, `delivered_pps`, and `needs_rule` of the link loads.
 void measure_unlimited_traffic(const PlanInput& input, VictimLoad& load) {
   const SampleStream& stream = *input.streams.front();
+  for (size_t index = 0; index < std::min(stream.found_groups.size(), stream.found.totals.size());
+       ++index) {
+    load.delivered_pps[stream.found_groups[index].plain_filter.vector] +=
+        stream.found.totals[index].delivered_pps;
+  }
   for (const ConfirmedEntry& entry : stream.found.entries) {
     if (entry.key.kind == EntryKind::kAdjacent) continue;
     for (size_t index = 0; index < entry.traffic.size(); ++index) {

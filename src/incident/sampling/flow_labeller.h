@@ -47,6 +47,7 @@ class FlowLabeller {
   AnswerRates sum_answer_rates() const;
 
   // `on_done` runs once, and during this call if no probe has a flow of `destination`.
+  // If a probe fails, it receives only the SYNs, so indexes into `samples` do not stay valid.
   void label_samples(WeightedSamples samples, const Prefix& destination, Callback on_done);
 
  private:

@@ -117,6 +117,12 @@ void HeaderConfirmer::record_outcome(const RoundOutcome& outcome) {
   labeller_.label_samples(
       std::move(batch->headers), batch->filter.destination,
       guard_.wrap_callback([this, batch](WeightedSamples headers) {
+        // A failed flow lookup removes headers, so `ranges` no longer apply. The earlier evidence
+        // stays, and the next round brings new headers.
+        if (!batch->ranges.empty() && headers.samples.size() != batch->ranges.back().end) {
+          batch->ranges.clear();
+          batch->members.clear();
+        }
         batch->headers = std::move(headers);
         loop_.post(guard_.wrap_callback([this, batch] { start_lookup(batch); }));
       }));

@@ -107,8 +107,12 @@ void LinkCounts::record_outcome(const RoundOutcome& outcome) {
     };
     std::ranges::for_each(outcome.result->find_member(asn)->links, record_link);
     if (const auto results = outcome.flow_links.find(asn); results != outcome.flow_links.end()) {
-      for (const wire::FlowLinkResult& result : results->second)
-        record_link(decode_flow_link(asn, result));
+      for (const wire::FlowLinkResult& result : results->second) {
+        const LinkObservation link = decode_flow_link(asn, result);
+        record_link(link);
+        for (LinkCount& count : member.links[link.link] | std::views::values)
+          count.is_sampled = true;
+      }
     }
     // A member omits a link that has been idle for a few seconds, but its earlier peaks still hold.
     for (auto& [link, counts] : previous_links) {

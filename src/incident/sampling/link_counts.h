@@ -21,6 +21,7 @@ struct LinkCount {
   TimePoint recent_peak_time = time;
   double bits_per_packet = 0;  // The mean of the IP packets. 0 if the probe does not report it.
   std::shared_ptr<const Peers> peers;  // Of the link, whatever the filter. May be null.
+  bool is_sampled = false;             // By flow export.
 };
 
 class LinkCounts {

@@ -20,6 +20,8 @@ constexpr Duration kMaxHopRoundTrip = 500ms;
 constexpr Duration kMaxUpdateDelay = 500ms;
 // Entries that answer within this time share a preliminary outcome.
 constexpr Duration kMinEntryDelay = 200ms;
+// The members of a PathDelayCheck have just answered the round.
+constexpr Duration kMinDelayCheckTimeout = 1s;
 
 // A status query has no samples, and asks for none.
 bool is_sampling_round(const RoundRequest& request) {
@@ -51,13 +53,14 @@ bool may_be_entry(const wire::LinkResult& link, size_t sample_count) {
   return match_count >= EvidenceTest().min_match_count;
 }
 
-class QueryRound {
+class QueryRound : public std::enable_shared_from_this<QueryRound> {
  public:
   QueryRound(EventLoop& loop, AnswerBudget& budget, RoundRequest request,
-             std::shared_ptr<RoundResult> result,
+             std::shared_ptr<RoundResult> result, std::shared_ptr<PathDelayCheck> delay_check,
              std::function<void(const RoundOutcome&)> on_outcome)
       : loop_(loop),
         budget_(budget),
+        delay_check_(std::move(delay_check)),
         usual_timeout_(kRoundTimeout + get_survey_allowance(request)),
         timeout_(std::max(usual_timeout_, request.min_timeout)),
         min_overdue_delay_(
@@ -228,15 +231,14 @@ class QueryRound {
 
   void deliver_outcome(bool is_preliminary = false) {
     outcome_.is_preliminary = is_preliminary;
-    outcome_.result->set_preliminary(is_preliminary);
     if (!is_preliminary) path_members_.reset();
+    if (is_checking_delay_) return;
+    outcome_.result->set_preliminary(is_preliminary);
     outcome_.end_time = loop_.now();
     // In a burst, the members on the flood's paths answer long before the survey reaches the rest.
     outcome_.is_slow |= !outcome_.is_final && !is_preliminary && has_remote_answer_ &&
                         member_count_ >= kMinSurveyMemberCount &&
                         awaited_members_.size() > member_count_ / 2;
-    outcome_.reports.clear();
-    outcome_.flow_links.clear();
     for (auto& [responder, answer] : std::exchange(answers_, {})) {
       if (const Result<> added = add_charged_answer(responder, answer); !added) {
         static FaultCounter refusals("answers_over_budget_total",
@@ -251,6 +253,15 @@ class QueryRound {
       if (!answer.flow_links().empty())
         outcome_.flow_links[responder] = std::move(*answer.mutable_flow_links());
     }
+    const Duration check_timeout = std::max(kMinDelayCheckTimeout, get_elapsed_time());
+    is_checking_delay_ =
+        delay_check_->verify_entries(*outcome_.result, check_timeout, [self = shared_from_this()] {
+          self->is_checking_delay_ = false;
+          if (!self->outcome_.is_preliminary) self->timer_.cancel();
+          self->deliver_outcome(self->outcome_.is_preliminary);
+        });
+    if (is_checking_delay_) return;
+    outcome_.has_short_window = delay_check_->has_found_delay();
     UnreachedTracker tracker = tracker_;
     for (const Asn asn : pending_members_) tracker.add_failures({{.asn = asn}});
     outcome_.unreached = tracker.get_members();
@@ -258,10 +269,13 @@ class QueryRound {
       member.is_pending = is_preliminary && awaited_members_.contains(member.asn);
     on_outcome_(outcome_);
     outcome_.is_update = !is_preliminary;
+    outcome_.reports.clear();
+    outcome_.flow_links.clear();
   }
 
   EventLoop& loop_;
   AnswerBudget& budget_;
+  const std::shared_ptr<PathDelayCheck> delay_check_;
   const Duration usual_timeout_;
   const Duration timeout_;
   const Duration min_overdue_delay_;
@@ -274,6 +288,7 @@ class QueryRound {
   std::optional<std::set<Asn>> path_members_;
   bool has_new_entry_ = false;  // Since the latest outcome.
   bool has_remote_answer_ = false;
+  bool is_checking_delay_ = false;  // The outcome waits for `delay_check_`.
   size_t response_count_ = 0;
   size_t late_response_count_ = 0;
   WallTime start_wall_time_;
@@ -293,6 +308,8 @@ void run_query_round(EventLoop& loop, Requester& requester, RoundRequest request
                      std::function<void(const RoundOutcome&)> on_outcome) {
   const TimePoint now = loop.now();
   if (!request.resumed_round) result->set_query_time(now);
+  if (result->get_members().empty())
+    result->raise_path_delay(request.path_delays->get_path_delay(now));
   wire::Request message;
   message.set_priority(request.priority);
   message.set_incident_id(request.incident_id);
@@ -311,9 +328,11 @@ void run_query_round(EventLoop& loop, Requester& requester, RoundRequest request
   if (!request.is_alliance_wide) {
     options.targets.assign(request.members.begin(), request.members.end());
   }
-  const auto round =
-      std::make_shared<QueryRound>(loop, requester.get_answer_budget(), std::move(request),
-                                   std::move(result), std::move(on_outcome));
+  auto delay_check =
+      std::make_shared<PathDelayCheck>(loop, requester, request.path_delays, message);
+  const auto round = std::make_shared<QueryRound>(loop, requester.get_answer_budget(),
+                                                  std::move(request), std::move(result),
+                                                  std::move(delay_check), std::move(on_outcome));
   options.timeout = round->get_lifetime();
   options.on_no_route = [round](Asn asn) { round->handle_missing_route(asn); };
   requester.send_request(

@@ -12,6 +12,7 @@
 
 #include "common/event_loop.h"
 #include "evidence/round_result.h"
+#include "incident/sampling/path_delay_check.h"
 #include "packet/traffic_filter.h"
 #include "trace/unreached.h"
 
@@ -34,6 +35,9 @@ struct RoundOutcome {
   std::set<Asn> late_members;
   // A quarter of the responses were late or busy. A dead member does not respond at all.
   bool is_slow = false;
+  // Packets took longer than the search window allowed, so the paths are incomplete. A new round
+  // with the same PathDelayTable has a wider one.
+  bool has_short_window = false;
   // A regular outcome follows. Until then, the members that are awaited are pending in `unreached`.
   bool is_preliminary = false;
   bool is_update = false;  // The query has had a regular outcome before.
@@ -57,11 +61,13 @@ struct RoundRequest {
   PreliminaryOutcomes preliminary_outcomes = PreliminaryOutcomes::kNone;
   std::set<Asn> silent_members;  // Not waited for.
   Duration min_timeout{};        // Extends the usual timeout, and the waits in proportion.
+  std::shared_ptr<PathDelayTable> path_delays = std::make_shared<PathDelayTable>();
   // The final outcome of the round that this query resumes; `members` are its late members.
   std::optional<RoundOutcome> resumed_round;
 };
 
-// `on_outcome` runs at least once, never during the call. `result` changes only right before it.
+// `on_outcome` runs at least once, never during the call. Until the next one, `result` only
+// gains answers.
 void run_query_round(EventLoop& loop, Requester& requester, RoundRequest request,
                      std::shared_ptr<RoundResult> result,
                      std::function<void(const RoundOutcome&)> on_outcome);

@@ -21,6 +21,11 @@ void RoundPacer::record_outcome(const RoundOutcome& outcome) {
   if (!is_latest && !outcome.is_slow) return;
   latest_query_time_ = std::max(latest_query_time_, outcome.query_time);
   if (is_latest) incomplete_round_.reset();
+  if (is_latest && (outcome.is_final || !outcome.is_slow)) {
+    has_lost_answers_ = outcome.is_slow && !outcome.late_members.empty();
+    if (std::exchange(has_retry_token_, false) && !has_lost_answers_)
+      retry_budget_.return_token(loop_.now());
+  }
   if (!outcome.is_slow) {
     // Nor does a resumed round, which asks only a few members.
     if (outcome.query_time == outcome.start_time) min_timeout_ = {};
@@ -58,6 +63,12 @@ void RoundPacer::record_outcome(const RoundOutcome& outcome) {
 TimePoint RoundPacer::get_earliest_round_time() const {
   return std::max(earliest_round_time_,
                   latest_query_time_ + compute_overload_allowance(loop_.get_scheduling_delay()));
+}
+
+bool RoundPacer::admit_round() {
+  if (!has_lost_answers_ || has_retry_token_) return true;
+  has_retry_token_ = retry_budget_.take_token(loop_.now());
+  return has_retry_token_;
 }
 
 std::optional<RoundOutcome> RoundPacer::take_incomplete_round() {

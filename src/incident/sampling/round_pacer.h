@@ -10,7 +10,8 @@ namespace bifrost {
 
 class RoundPacer {
  public:
-  explicit RoundPacer(EventLoop& loop) : loop_(loop) {}
+  RoundPacer(EventLoop& loop, RoundRetryBudget& retry_budget)
+      : loop_(loop), retry_budget_(retry_budget) {}
 
   // Call with each outcome of a round that has gone to all members.
   void record_outcome(const RoundOutcome& outcome);
@@ -18,11 +19,16 @@ class RoundPacer {
   bool is_congested() const { return min_timeout_ > Duration::zero(); }
   Duration get_min_timeout() const { return min_timeout_; }
   TimePoint get_earliest_round_time() const;
+  // Returns false if the next round is a retry that must wait for a token.
+  bool admit_round();
   // Returns the round that should be resumed instead of starting a new one, at most once.
   std::optional<RoundOutcome> take_incomplete_round();
 
  private:
   EventLoop& loop_;
+  RoundRetryBudget& retry_budget_;
+  bool has_lost_answers_ = false;  // In the latest round, which was slow.
+  bool has_retry_token_ = false;
   TimePoint latest_query_time_ = TimePoint::min();
   TimePoint earliest_round_time_ = TimePoint::min();
   Duration min_timeout_{};

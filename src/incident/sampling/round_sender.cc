@@ -129,6 +129,7 @@ void RoundSender::send_round_query(RoundRequest request, std::shared_ptr<RoundRe
 
 void RoundSender::send_query(RoundRequest request, std::shared_ptr<RoundResult> result,
                              OutcomeHandler on_outcome) {
+  request.path_delays = path_delays_;
   request.min_timeout = pacer_.get_min_timeout();
   for (const UnreachedMember& member : unreached_) {
     // In a congested alliance, a member that timed out is more likely slow than dead.

@@ -34,6 +34,7 @@ class RoundSender {
   bool take_traced_recovery() { return std::exchange(has_traced_recovery_, false); }
 
   const RoundPacer& get_pacer() const { return pacer_; }
+  bool admit_round() { return pacer_.admit_round(); }
   uint64_t get_round_count() const { return round_count_; }
   uint64_t get_sample_count() const { return sample_count_; }
 
@@ -68,7 +69,8 @@ class RoundSender {
   Requester& requester_;
   const RosterHolder& roster_;
   Asn local_asn_;
-  RoundPacer pacer_{loop_};
+  RoundPacer pacer_{loop_, requester_.get_retry_budget()};
+  std::shared_ptr<PathDelayTable> path_delays_ = std::make_shared<PathDelayTable>();
   std::vector<UnreachedMember> unreached_;
   std::optional<std::vector<UnreachedMember>> preliminary_unreached_;
   std::set<Asn> earlier_failed_members_;  // Those that the round before the latest one missed.

@@ -38,6 +38,16 @@ const LinkTraffic* find_client_traffic(const ConfirmedEntry& entry,
   return signature.needs_link_evidence || match_count >= kMinGroupSampleCount ? clients : nullptr;
 }
 
+// completes_handshakes() for all groups of the link together.
+bool completes_all_handshakes(const ConfirmedEntry& entry) {
+  LinkTraffic sum;
+  for (const LinkTraffic& traffic : entry.traffic) {
+    sum.complete_count += traffic.complete_count;
+    sum.incomplete_count += traffic.incomplete_count;
+  }
+  return completes_handshakes(sum);
+}
+
 // ACKs and resets rise with the clients.
 bool follows_clients(const TrafficGroup& group) {
   return group.filter.vector == wire::VECTOR_TCP_ACK || group.filter.vector == wire::VECTOR_TCP_RST;
@@ -69,6 +79,7 @@ double measure_sustained_pps(std::span<const WeightedSamples* const> batches,
   constexpr Duration kInterval = 500ms;
   std::map<int64_t, LinkTraffic> intervals;
   for (const WeightedSamples* batch : batches) {
+    if (batch->look == Look::kSecond) continue;  // The first one represents the same packets.
     for (size_t index = 0; index < batch->samples.size(); ++index) {
       const double weight = batch->details[index].uniform_weight;
       if (weight == 0 || find_group(groups, batch->get_packet(index)) != group_index) continue;
@@ -307,7 +318,8 @@ void SampleStream::record_handshake_times() {
   if (std::ranges::none_of(found.totals, &LinkTraffic::get_handshake_count)) return;
   // A route hides answers for long. A burst at an overloaded victim only resembles that.
   for (ConfirmedEntry& entry : found.entries) {
-    if (std::ranges::any_of(entry.traffic, &LinkTraffic::incomplete_count)) {
+    if (std::ranges::any_of(entry.traffic, &LinkTraffic::incomplete_count) &&
+        !completes_all_handshakes(entry)) {
       client_times.erase(entry.key.link);
     } else if (std::ranges::any_of(entry.traffic, [](const LinkTraffic& traffic) {
                  return traffic.complete_count >= kMinClientHandshakeCount;

@@ -42,6 +42,8 @@ struct SampleStream {
   // Samples have been requested. The other streams' rounds do not wait for them.
   bool is_collecting = false;
   std::optional<WeightedSamples> unsent_samples;
+  std::optional<WeightedSamples> second_look;  // The rest of the latest first look's batch.
+  bool is_second_look_due = false;
 
   // Sets `groups` from the window's samples and `samples`, which are about to be sent.
   // Returns false if they are not worth a round.

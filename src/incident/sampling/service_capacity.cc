@@ -87,6 +87,7 @@ void update_service_capacities(const WeightedSamples& samples, std::span<const T
       // The maximum of the sampled rates would rise with their errors.
       capacity.served_pps = std::max(capacity.served_pps, answer_pps);
     }
+    capacity.has_sessions = answer_pps < requests.answered.get_rate_pps();
   }
 }
 

@@ -15,9 +15,15 @@ inline constexpr double kCapacityProbingFactor = 2;
 struct ServiceCapacity {
   double served_pps = 0;      // The highest, since it last left requests unanswered.
   bool is_saturated = false;  // It has done so.
+  // It answers sessions, not single requests. It then ignores a flood's packets at any load.
+  bool has_sessions = false;
 
   double estimate_capacity_pps() const {
     return is_saturated ? served_pps : kCapacityProbingFactor * served_pps;
+  }
+  // Returns the load from which rules are needed. They then pass estimate_capacity_pps().
+  double get_budget_pps() const {
+    return has_sessions ? kCapacityProbingFactor * served_pps : estimate_capacity_pps();
   }
 };
 

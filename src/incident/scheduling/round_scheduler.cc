@@ -98,7 +98,8 @@ TimePoint RoundScheduler::get_history_due_time() const {
 }
 
 TimePoint RoundScheduler::get_due_time(const SampleStream& stream) const {
-  if (stream.unsent_samples || stream.window.awaits_second_lookup()) return TimePoint::min();
+  if (stream.unsent_samples || stream.is_second_look_due || stream.window.awaits_second_lookup())
+    return TimePoint::min();
   bool has_samples = !stream.is_collecting;
   switch (stream.source) {
     case SampleSource::kVictim:
@@ -125,6 +126,9 @@ TimePoint RoundScheduler::get_due_time(const SampleStream& stream) const {
 }
 
 TimePoint RoundScheduler::get_earliest_round_time() const {
+  // A second look waits neither for the survey of the first nor for its evaluation interval, which
+  // the next round makes up for.
+  if (streams_.own.is_second_look_due) return rounds_.get_pacer().get_earliest_round_time();
   if (rounds_.is_round_outstanding()) return TimePoint::max();
   return std::max(next_evaluation_time_, rounds_.get_pacer().get_earliest_round_time());
 }
@@ -231,7 +235,8 @@ void RoundScheduler::record_plan(bool has_named_entry, bool has_unexplained_floo
 void RoundScheduler::record_round_start(SampleStream& stream) {
   last_round_time_ = loop_.now();
   stream.schedule.record_round(last_round_time_);
-  next_evaluation_time_ = last_round_time_ + kMinEvaluationInterval;
+  next_evaluation_time_ =
+      std::max(next_evaluation_time_, last_round_time_) + kMinEvaluationInterval;
 }
 
 void RoundScheduler::record_round_outcome(SampleStream& stream, const RoundOutcome& outcome,

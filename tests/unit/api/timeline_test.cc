@@ -76,7 +76,7 @@ TEST(TimelineTest, CopiesOfReplicasWithSkewedClocksMergeIntoOne) {
   TargetTimelines timelines = first.get_timelines();
   const std::vector<std::string> expected = {"100 flood_detected", "100 limit_awaiting_approval",
                                              "102 limit_placed",   "120 limit_ended",
-                                             "121 limit_placed",   "130 flood_ended",
+                                             "120 flood_ended",    "121 limit_placed",
                                              "130 limit_ended"};
   EXPECT_EQ(list_timeline_events(timelines), expected);
   for (int repeat = 0; repeat < 2; ++repeat) {
@@ -85,6 +85,19 @@ TEST(TimelineTest, CopiesOfReplicasWithSkewedClocksMergeIntoOne) {
     EXPECT_EQ(sum_volumes(timelines).offered_packets(), 30'000);
     EXPECT_EQ(sum_volumes(timelines).offered_bytes(), 3'000'000);
   }
+}
+
+TEST(TimelineTest, FloodEndsAtItsLastSignButNotBeforeItsDetection) {
+  RecordingReplica replica(100s);
+  for (const int flooded_s : {25, 4}) {
+    for (const bool is_flooded : {true, false}) {
+      replica.get_findings().set_is_flooded(is_flooded);
+      replica.receive_reports(is_flooded ? flooded_s : 5);
+    }
+  }
+  EXPECT_THAT(list_timeline_events(replica.get_timelines()),
+              testing::ElementsAre("100 flood_detected", "115 flood_ended", "130 flood_detected",
+                                   "130 flood_ended"));
 }
 
 TEST(TimelineTest, RestartedReplicaContinuesTheStoredTimeline) {
@@ -125,7 +138,7 @@ TEST(TimelineTest, InventedLeasesAreBoundedAndHideNoEndOfTheFlood) {
   const TargetTimelines timelines = replica.get_timelines();
   EXPECT_TRUE(timelines.begin()->second.is_truncated());
   EXPECT_LE(timelines.begin()->second.transitions_size(), kMaxTransitionCount);
-  EXPECT_THAT(list_timeline_events(timelines), testing::Contains("1024 flood_ended"));
+  EXPECT_THAT(list_timeline_events(timelines), testing::Contains("1014 flood_ended"));
 }
 
 }  // namespace

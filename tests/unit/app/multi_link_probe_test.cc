@@ -292,6 +292,23 @@ TEST(SnapshotDatabaseTest, KeepsEachLinksFilesAndReplacesACorruptDatabase) {
   EXPECT_TRUE(open_link("b")->list_files().value().empty());
 }
 
+TEST(SnapshotDatabaseTest, SyncedCommitsSurviveTheLossOfTheWal) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "rates.sqlite";
+  const auto database = SnapshotDatabase::open(path).value();
+  const auto count_files_without_wal = [&](const char* copy_name) {
+    const std::filesystem::path copy_path = directory.get_path() / copy_name;
+    std::filesystem::copy_file(path, copy_path);
+    return SnapshotDatabase::open(copy_path).value()->open_file_system({"a"})->list_files()->size();
+  };
+  const auto files = database->open_file_system({"a"});
+  const auto file = files->open_for_append("1.profiles", 0).value();
+  ASSERT_TRUE(file->append(to_byte_span(std::string("profile"))) && file->sync());
+  EXPECT_EQ(count_files_without_wal("unsynced.sqlite"), 0);
+  ASSERT_TRUE(database->sync_commits());
+  EXPECT_EQ(count_files_without_wal("synced.sqlite"), 1);
+}
+
 TEST_F(MultiLinkProbeTest, LinksOfOneProbeShareALookupMessage) {
   add_link(probes_[0], "further");
   std::vector<Link> links;

@@ -98,11 +98,20 @@ TEST(ProbeConfigTest, WithoutLinksTheProbeHasOneWithItsName) {
   EXPECT_EQ(config.inputs[0].thread_count, 1);
 }
 
+TEST(ProbeConfigTest, StreamOfAnOrdinaryLinkHasNoRingUnlessItIsSet) {
+  const std::string input = "type = 'pcap_stream'\nlisten = '127.0.0.1:7411'\ndirection = 'in'\n";
+  const auto get_ring_bytes = [](const std::string& text) {
+    return std::get<PcapStreamConfig>(parse_probe_input(text).value().inputs[0].source).ring_bytes;
+  };
+  EXPECT_EQ(get_ring_bytes(input), 0);
+  EXPECT_EQ(get_ring_bytes(input + "ring_bytes = 1048576"), 1 << 20);
+}
+
 TEST(ProbeConfigTest, XdpInputHasAThreadAndDiscardsOnlyAMirrorsFrames) {
   const std::string input = "type = 'xdp'\ninterface = 'port0'\n";
   const ProbeConfig config = parse_probe_input(input + "direction = 'in'").value();
   EXPECT_EQ(config.inputs[0].thread_count, 1);
-  EXPECT_EQ(std::get<XdpInputOptions>(config.inputs[0].source).ring_bytes, 8 << 20);
+  EXPECT_EQ(std::get<XdpInputOptions>(config.inputs[0].source).ring_bytes, 64 << 20);
   EXPECT_FALSE(std::get<XdpInputOptions>(config.inputs[0].source).discards_frames);
   EXPECT_TRUE(parse_probe_input(input + "direction = 'in'\ndiscard_frames = true"));
   EXPECT_FALSE(parse_probe_input(input + "direction = 'host'\ndiscard_frames = true"));

@@ -2,6 +2,8 @@
 
 #include <arpa/inet.h>
 #include <gmock/gmock.h>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 
 #include "capture/backlog_tracker.h"
 #include "capture/mirror_delay_tracker.h"
@@ -128,6 +130,42 @@ TEST_F(PcapStreamInputTest, LossesThatPcapngReportsAreGaps) {
   builder.add_packet(0, 7'000'000, frame, builder.encode_option(2, builder.encode({1 << 11})));
   send_with_packet(7'000'000);
   EXPECT_THAT(gaps_, is_one_gap(0s, 0.5));
+}
+
+TEST_F(PcapStreamInputTest, BufferedBytesAreRecordedInOrderAndDelayTheProgress) {
+  constexpr size_t kPacketCount = 30'000;  // Two drains' worth, which the kernel's buffer holds.
+  const std::string header = build_pcap_file(0);
+  const std::string records = build_pcap_file(kPacketCount).substr(header.size());
+  for (const size_t ring_bytes : {512 << 10, 8 << 20}) {  // The first one fills.
+    for (const bool ends_early : {false, true}) {
+      packets_.clear();
+      open_inputs({.ring_bytes = ring_bytes});
+      const FileDescriptor client = open_stream(header);
+      ASSERT_TRUE(is_covered());
+      send_bytes(client, records);
+      const TimePoint deadline = SystemClock().now() + 30s;
+      for (int unsent_count = 1; unsent_count > 0; ioctl(client.get(), SIOCOUTQ, &unsent_count))
+        ASSERT_LT(SystemClock().now(), deadline);
+      clock_.run_for(10ms);
+      const auto reader = std::ranges::find_if(inputs_, [&](const auto& input) {
+        input->drain();
+        return !packets_.empty();
+      });
+      ASSERT_NE(reader, inputs_.end());
+      EXPECT_LT(packets_.size(), kPacketCount);
+      EXPECT_LT(sink_.drained_through, clock_.now());
+      if (ends_early) {
+        close_stream(client);
+      } else {
+        drain_packets(kPacketCount);
+        EXPECT_THAT(gaps_, IsEmpty());
+        EXPECT_TRUE(is_covered());
+      }
+      ASSERT_EQ(packets_.size(), kPacketCount);
+      for (size_t index = 0; index < kPacketCount; ++index)
+        ASSERT_EQ(packets_[index], build_digest_input(make_syn(index)));
+    }
+  }
 }
 
 TEST_F(PcapStreamInputTest, ExtraStreamsCauseNoGap) {

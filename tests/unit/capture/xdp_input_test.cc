@@ -3,7 +3,9 @@
 #include <bpf/libbpf.h>
 #include <gmock/gmock.h>
 
+#include <future>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "tests/support/counter_watcher.h"
@@ -232,6 +234,60 @@ TEST_F(XdpInputTest, ReportsAFullRingAsAGapAndThenReusesIt) {
               build_digest_input(make_syn(sink_.packets[kIn].size() - 1)));
   }
   EXPECT_GT(kernel_drops.get_increase(), 0);
+}
+
+TEST_F(XdpInputTest, CpusShareThePoolOfBlocksWithoutLosingOrRepeatingAFrame) {
+  open_inputs();
+  // A veth of one queue would receive on one CPU at a time.
+  const FileDescriptor program(
+      bpf_prog_get_fd_by_id(query_xdp_program(int(if_nametoindex("probe")))));
+  constexpr size_t kSenderCount = 4;
+  constexpr size_t kRoundSize = 1000;  // A round fits in the pool, and all rounds exceed it.
+  constexpr size_t kRoundCount = 12;
+  for (size_t round = 0; round < kRoundCount; ++round) {
+    std::vector<std::future<void>> senders;
+    for (size_t index = round * kSenderCount; senders.size() < kSenderCount; ++index) {
+      senders.push_back(std::async(std::launch::async, [&, index] {
+        for (size_t number = index * kRoundSize; number < (index + 1) * kRoundSize; ++number) {
+          const std::string frame = build_frame(make_syn(number));
+          BpfOptions<bpf_test_run_opts> options;
+          options.data_in = frame.data();
+          options.data_size_in = frame.size();
+          ASSERT_EQ(bpf_prog_test_run_opts(program.get(), &options), 0);
+        }
+      }));
+    }
+    for (const auto& sender : senders) {
+      while (sender.wait_for(0s) != std::future_status::ready) drain_inputs();
+    }
+    drain_inputs();
+  }
+  const std::set<DigestInput> distinct(sink_.packets[kIn].begin(), sink_.packets[kIn].end());
+  EXPECT_EQ(distinct.size(), sink_.packets[kIn].size());
+  EXPECT_EQ(distinct.size(), kRoundCount * kSenderCount * kRoundSize);
+}
+
+// A full veth ring cannot be forced. A frame above the receiver's MTU has the same counter.
+TEST_F(XdpInputTest, ReportsFramesThatTheInterfaceDroppedAsAGap) {
+  const CounterWatcher interface_drops("probe_interface_drops_total");
+  run_command("ip link set probe mtu 500");
+  open_inputs();
+  const TimePoint start = clock_.now();
+  PacketSpec large_syn = make_syn(1);
+  large_syn.payload_size = 1000;
+  const std::string frame = build_frame(large_syn);
+  const FileDescriptor sender = open_packet_socket("peer").value();
+  ASSERT_TRUE(bind_packet_socket(sender, int(if_nametoindex("peer")), 0, "peer"));
+  send(sender.get(), frame.data(), frame.size(), 0);
+  const TimePoint end = clock_.now();
+  while (sink_.gaps[kIn].empty() && clock_.now() < end + 10s) drain_inputs();
+  EXPECT_THAT(sink_.packets[kIn], IsEmpty());
+  ASSERT_EQ(sink_.gaps[kIn].size(), 1);
+  EXPECT_EQ(sink_.gaps[kIn][0].reason, wire::GAP_REASON_CAPTURE_DROPS);
+  EXPECT_LE(sink_.gaps[kIn][0].start, end);
+  EXPECT_GE(sink_.gaps[kIn][0].end, start);
+  EXPECT_EQ(sink_.gaps[kIn][0].lost_fraction, 1);
+  EXPECT_EQ(interface_drops.get_increase(), 1);
 }
 
 TEST_F(XdpInputTest, ReportsAGapWhileItsProgramIsDetachedAndThenResumes) {

@@ -130,6 +130,16 @@ std::string describe_groups(const IncidentCatalog& catalog) {
   return text;
 }
 
+std::string describe_rebuilt_groups(const Replica& replica) {
+  IncidentCatalog rebuilt;
+  rebuilt.mark_history_verified();
+  for (const auto& [key, entry] : replica.registers.get_registers()) {
+    if (key.starts_with(kIncidentKeyPrefix)) rebuilt.apply_incident_register(entry);
+    if (key.starts_with(kTargetKeyPrefix)) rebuilt.apply_target_register(entry);
+  }
+  return describe_groups(rebuilt);
+}
+
 TEST_F(CatalogTest, GroupsAfterEachChangeEqualThoseOfANewCatalog) {
   std::mt19937 random(7);
   Replica updated;
@@ -151,12 +161,33 @@ TEST_F(CatalogTest, GroupsAfterEachChangeEqualThoseOfANewCatalog) {
     }
     updated.apply_events({events_.back()});
     if (random() % 3 == 0) continue;  // Several changes can precede a read.
-    IncidentCatalog rebuilt;
-    rebuilt.mark_history_verified();
-    for (const auto& [key, entry] : updated.registers.get_registers()) {
-      if (key.starts_with(kIncidentKeyPrefix)) rebuilt.apply_incident_register(entry);
+    ASSERT_EQ(describe_groups(updated.catalog), describe_rebuilt_groups(updated)) << index;
+  }
+}
+
+// Late and repeated alerts leave their aggregates, so that each kind of addition occurs.
+TEST_F(CatalogTest, GroupsAfterEachAddedHostEqualThoseOfANewCatalog) {
+  for (int trial = 0; trial < 20; ++trial) {
+    Replica updated;
+    for (int index = 0; index < 60; ++index) {
+      const int length = index < 4 ? std::array{16, 23, 24, 24}[random_() % 4] : 32;
+      const IpAddress address =
+          parse_prefix(fmt::format("198.18.{}.{}", random_() % 3, random_() % 256))->address;
+      add_opening(fmt::format("id{}", index), to_string(make_prefix(address, length)),
+                  random_() % 4 == 0 ? wire::VECTOR_TCP_SYN : wire::VECTOR_UDP)
+          .set_is_aggregate(length < 32 && random_() % 4 != 0);
+      if (index >= 4 && random_() % 4 == 0) {
+        const wire::IncidentEvent earlier = events_[events_.size() - 2 - random_() % 4].incident();
+        events_.pop_back();
+        auto& repeated = *add_event(earlier.incident_id()).mutable_repeated_alert();
+        *repeated.mutable_alert() =
+            earlier.has_opened() ? earlier.opened() : earlier.repeated_alert().alert();
+        repeated.set_successor_id(fmt::format("id{}", index));
+      }
+      events_.back().set_unix_ms(index * 300);
+      updated.apply_events({events_.back()});
+      ASSERT_EQ(describe_groups(updated.catalog), describe_rebuilt_groups(updated)) << index;
     }
-    ASSERT_EQ(describe_groups(updated.catalog), describe_groups(rebuilt)) << index;
   }
 }
 

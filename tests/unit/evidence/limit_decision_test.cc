@@ -370,6 +370,31 @@ TEST(LimitDecisionTest, AcksOfNewlyArrivedClientsAreNoFlood) {
   EXPECT_TRUE(is_flood(2500));
 }
 
+TEST(LimitDecisionTest, RuleAtTheCeilingIsProvisionalIfManyHandshakesFail) {
+  std::array traffic = {LinkTraffic{.sample_count = 500,
+                                    .incomplete_count = 29,
+                                    .expected_handshake_count = 301,
+                                    .offered_pps = 3000,
+                                    .ceiling_pps = 6320}};
+  const TrafficGroup group = make_handshake_group();
+  sum_vector_traffic(std::array{group}, traffic);
+  const LimitDecision decision = decide_limit(traffic[0], group, {}, {});
+  EXPECT_GE(decision.rate_pps, 6320);
+  EXPECT_TRUE(decision.is_provisional);
+}
+
+TEST(LimitDecisionTest, InseparableSignatureIsComparedWithItsLinksEarlierPeak) {
+  TrafficGroup group = make_group(wire::VECTOR_UDP);
+  group.is_signature = true;
+  group.normal_pps = 900;
+  group.ceiling_pps = 12'000;
+  LinkTraffic traffic{
+      .sample_count = 2000, .offered_pps = 6000, .ceiling_pps = 1200, .vector_sample_count = 2100};
+  EXPECT_TRUE(decide_limit(traffic, group, {}, kAllLayers).is_flood());
+  traffic.ceiling_pps = 4000;
+  EXPECT_FALSE(decide_limit(traffic, group, {}, kAllLayers).is_flood());
+}
+
 TEST(LimitDecisionTest, StrayFailedHandshakesDoNotLowerARuleBelowTheCeiling) {
   std::array traffic = {LinkTraffic{.sample_count = 70,
                                     .incomplete_count = 2,

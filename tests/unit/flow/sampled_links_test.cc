@@ -143,6 +143,27 @@ TEST_F(SampledLinkTest, LimitAwaitsApprovalUnlessTheMemberOptsIn) {
   EXPECT_GT(measure_success_fraction(*clients_, 3s), 0.99);
 }
 
+TEST_F(SampledLinkTest, HeadersWithoutFlowLabelsAreDiscarded) {
+  add_sampled_link("d-edge");
+  opt_in('d');
+  traffic_.are_answers_visible = true;
+  add_clients(kFromD, 50);
+  start_alliance();
+  Flow& flood = add_flow(kFromD, 3000);
+  flood.spec.vector = wire::VECTOR_UDP;
+  flood.spec.source_port = 123;
+  int lookup_count = 0;
+  // The first lookup is that of the victim's own samples.
+  network_.set_interceptor([&](const NodeId&, const NodeId&, wire::Envelope& message) {
+    return !message.sample_request().has_flow_lookup() || ++lookup_count != 2;
+  });
+  open_incident({.filter = {make_alert().filter.destination, wire::VECTOR_UDP}});
+  run_for(5s);
+  network_.set_interceptor({});
+  ASSERT_GT(lookup_count, 2);
+  EXPECT_EQ(get_limited_links(), Names{"d-edge"});
+}
+
 TEST_F(SampledLinkTest, SharesOfSampledAndProbedEntriesAreThoseOfTheirRates) {
   add_sampled_link("d-edge");
   opt_in('d');
@@ -305,6 +326,34 @@ TEST_F(SampledLinkTest, OutboundLimitLastsUntilTheSampledLinksIsApproved) {
   }
   run_for(3s);
   expect_limits_throughout({"d-edge"}, 30s);
+}
+
+TEST_F(SampledLinkTest, RevokedLimitBehindAnOutboundLimitReturnsWithItsApproval) {
+  add_sampled_link("d-edge");
+  unprobed_ends_.erase("a-d@d");
+  opt_in('d');
+  Flow& flood = start_flood(kFromD);
+  const std::string lease_id = revoke_lease('d');
+  run_for(10s);
+  expect_limits_throughout({"a-d"}, 90s);
+  const auto get_sampled_state = [&] {
+    const IncidentView view = get_view();
+    const auto& entries = view.findings.ingress();
+    const auto entry = std::ranges::find(entries, "d-edge", &wire::IncidentFindings::Entry::link);
+    return entry == entries.end() ? wire::LIMIT_STATE_UNSPECIFIED : entry->limit_state();
+  };
+  EXPECT_EQ(get_sampled_state(), wire::LIMIT_STATE_UNLIMITED);
+  approve_lease('d', lease_id);
+  run_for(10s);
+  expect_limits_throughout({"d-edge"}, 30s);
+
+  revoke_lease('d');
+  run_for(10s);
+  flood.pps = 0;
+  run_for(80s);
+  EXPECT_EQ(get_sampled_state(), wire::LIMIT_STATE_NO_FLOOD);
+  approve_lease('d', lease_id);
+  expect_limits_throughout({}, 10s);
 }
 
 TEST_F(SampledLinkTest, OutboundLimitCoversTheFloodOfAnUnprobedLink) {

@@ -5,17 +5,41 @@
 namespace bifrost {
 namespace {
 
-// 4,000 packets/s at 1:20, from an exporter that sends 286 samples at a time.
-TEST(SampledRateTest, EmptySecondBetweenBatchesIsNotTheFloodsStart) {
-  const TimePoint start(100s);
-  const TimePoint now = start + 20s;
-  for (Duration newest_age = 0s; newest_age < 1s; newest_age += 100ms) {
-    SampledRate rate(start, now);
-    for (TimePoint time = now - newest_age; time > start; time -= 1430ms) {
-      for (int index = 0; index < 286; ++index) rate.add_sample({{.time = time}, 20, 64});
+constexpr TimePoint kStart(100s);
+constexpr TimePoint kFloodStart = kStart + 20s;
+
+// The flood has 4,000 packets/s, sampled at 1:20. Its exporter sends them once per `period`.
+wire::RateReport build_flood_report(Duration period, Duration flood_duration, Duration elapsed) {
+  SampledRate rate(kStart, kFloodStart + elapsed);
+  const auto batch_size = int(std::round(200 * to_seconds(period)));
+  for (Duration offset = period; offset <= std::min(flood_duration, elapsed); offset += period) {
+    for (int index = 0; index < batch_size; ++index) {
+      rate.add_sample({{.time = kFloodStart + offset - index * 50us}, 20, 64});
     }
-    EXPECT_NEAR(rate.build_report().offered_pps(), 4000, 1200) << to_seconds(newest_age);
   }
+  return rate.build_report();
+}
+
+TEST(SampledRateTest, RateIsIndependentOfTheExportersBatchesFromTheSecondBatch) {
+  for (const Duration period : {5ms, 400ms, 700ms, 1000ms, 1430ms, 1900ms}) {
+    for (Duration elapsed = std::max<Duration>(2 * period, 3s); elapsed < 15s; elapsed += 70ms) {
+      const wire::RateReport report = build_flood_report(period, 1h, elapsed);
+      SCOPED_TRACE(testing::Message() << to_seconds(period) << " s, at " << to_seconds(elapsed));
+      ASSERT_NEAR(report.offered_pps(), 4000, 600);
+      ASSERT_NEAR(report.offered_bps(), 4000 * 64 * 8, 600 * 64 * 8);
+      ASSERT_LT(report.peak_pps(), 4600);
+    }
+  }
+}
+
+TEST(SampledRateTest, RateEndsOnceTheNextBatchIsOverdue) {
+  const wire::RateReport report = build_flood_report(1430ms, 10010ms, 12500ms);
+  EXPECT_EQ(report.offered_pps(), 0);
+  EXPECT_NEAR(report.peak_pps(), 4000, 600);
+}
+
+TEST(SampledRateTest, PulsesThatNoExporterDelayExplainsKeepTheirPeak) {
+  EXPECT_GT(build_flood_report(5s, 1h, 17s).peak_pps(), 4 * 4000);
 }
 
 }  // namespace

@@ -38,6 +38,55 @@ TEST_F(ClosingTest, TakeoverCountsHoldTimeFromPulseThatNoManagerObserved) {
   EXPECT_THAT(get_limited_links(), testing::IsEmpty());
 }
 
+// The parameter is the first driver. One of the two steps down when the replicas meet.
+class SecondDriverTest : public IncidentTest, public testing::WithParamInterface<int> {};
+
+// The link is idle, so its member reports no count that could date the flood's end.
+TEST_P(SecondDriverTest, ContinuesTheHoldTimeOfAFloodThatEndedBeforeTheAlert) {
+  traffic_.are_answers_visible = true;
+  add_clients(kFromD, 50);
+  start_alliance();
+  Flow& flood = add_flow(kFromC, 200);
+  run_for(10s);
+  flood.pps = 0;
+  kill_manager('a', 1 - GetParam());
+  run_for(22s);
+  id_ = submit_alert(make_alert(), GetParam()).value().incident.id;
+  run_for(8s);
+  start_manager('a', 1 - GetParam());
+  connect_replicas(false);
+  expect_limits_throughout({"c-edge"}, 4s);
+  connect_replicas(true);
+  expect_limits_throughout({"c-edge"}, 26s);
+  run_for(10s);
+  EXPECT_THAT(get_limited_links(), testing::IsEmpty());
+}
+
+// Without counts, the isolated driver must assume that the flood goes on.
+TEST_P(SecondDriverTest, InferredFloodYieldsToTheCountsOfTheOtherDriver) {
+  traffic_.are_answers_visible = true;
+  add_clients(kFromD, 50);
+  start_alliance();
+  Flow& flood = add_flow(kFromC, 200);
+  add_flow(kFromB, 200);
+  run_for(3s);
+  id_ = submit_alert(make_alert(), GetParam()).value().incident.id;
+  run_for(16s);
+  flood.pps = 0;
+  run_for(3s);
+  isolate_replica(GetParam(), true);
+  run_for(30s);
+  isolate_replica(GetParam(), false);
+  connect_replicas(false);
+  run_for(3s);
+  connect_replicas(true);
+  expect_limits_throughout({"b-edge", "c-edge"}, 22s);
+  run_for(17s);
+  EXPECT_EQ(get_limited_links(), Names{"b-edge"});
+}
+
+INSTANTIATE_TEST_SUITE_P(Replicas, SecondDriverTest, testing::Values(0, 1));
+
 TEST_F(ClosingTest, FirstRateAfterProbeOutageDoesNotEndLimit) {
   start_alliance();
   Flow& flood = add_flow(kFromC, 2000);

@@ -203,6 +203,11 @@ void IncidentTest::partition_replicas() {
   disconnect_from_enforcer(1);
 }
 
+void IncidentTest::isolate_replica(int index, bool is_isolated) {
+  const NodeId node = make_node('a', Role::kManager, std::to_string(index));
+  is_isolated ? disconnect_node(node) : add_node(node);
+}
+
 void IncidentTest::edit_answers(char member, const AnswerEditor& editor,
                                 const QueryEditor& query_editor) {
   network_.set_interceptor([asn = get_asn(member), editor, query_editor, sample_count = size_t{0},

@@ -61,6 +61,8 @@ class IncidentTest : public testing::Test {
   void disconnect_from_enforcer(int index);
   // Cuts replica 1 from the other one and from the enforcer.
   void partition_replicas();
+  // Cuts a replica of member a from every node, or connects it again.
+  void isolate_replica(int index, bool is_isolated);
   // Alters and signs again each answer of `member` to a query. `query_editor` alters the queries
   // that it receives, which requires that it relays none.
   void edit_answers(char member, const AnswerEditor& editor, const QueryEditor& query_editor = {});

@@ -108,6 +108,12 @@ void IncidentTraffic::run_tick() {
   }
   std::vector<std::pair<Sender*, lab::Packet>> packets;
   for (Sender& sender : senders_) generate_packets(sender, packets);
+  for (Sender& sender : senders_) {
+    for (auto& queue = sender.queued_packets; !queue.empty() && queue.begin()->first <= loop_.now();
+         queue.erase(queue.begin())) {
+      forward_packet(sender, queue.begin()->second, true);
+    }
+  }
   std::ranges::shuffle(packets, random);
   for (const auto& [sender, packet] : packets) forward_packet(*sender, packet);
   for (Mirror& mirror : mirrors_ | std::views::values) {
@@ -193,19 +199,30 @@ void IncidentTraffic::generate_packets(Sender& sender,
   flow.connections.completed += counts.completed;
 }
 
-void IncidentTraffic::forward_packet(Sender& sender, lab::Packet packet) {
+void IncidentTraffic::forward_packet(Sender& sender, lab::Packet packet, bool leaves_queue) {
   Flow& flow = *sender.flow;
   PacketSpec& spec = packet.spec;
   const bool is_flow_packet = packet.kind == lab::PacketKind::kFlow;
-  if (is_flow_packet) {
+  if (is_flow_packet && !leaves_queue) {
     uint8_t* host = &spec.destination.bytes[spec.destination.get_bytes().size() - 4];
     store_big_u32(host, load_big_u32(host) + spec.tcp_sequence % flow.host_count);
   }
   const DigestInput input = build_digest_input(spec);
+  std::span<const Crossing> crossings =
+      is_flow_packet || sender.ack_crossings.empty() ? sender.forward : sender.ack_crossings;
+  if (!flow.queue_end.empty()) {
+    const auto queue = std::ranges::find(crossings, &mirrors_[flow.queue_end], &Crossing::mirror);
+    crossings =
+        leaves_queue ? std::span(queue, crossings.end()) : std::span(crossings.begin(), queue);
+  }
   if (flow.has_ip_options) spec.payload_size += kIpOptionsSize;
-  const bool is_delivered = cross_links(
-      is_flow_packet || sender.ack_crossings.empty() ? sender.forward : sender.ack_crossings, spec,
-      input);
+  const bool is_delivered = cross_links(crossings, spec, input);
+  if (is_delivered && !flow.queue_end.empty() && !leaves_queue) {
+    spec.ttl -= std::ranges::count(crossings, wire::DIRECTION_OUT, &Crossing::direction);
+    sender.queued_packets.emplace(
+        get_next_multiple(loop_.now() + flow.queue_delay, flow.queue_release_interval), packet);
+    return;
+  }
   if (!is_flow_packet) return;
   ++(is_delivered ? flow.delivered_count : flow.dropped_count);
   if (!is_delivered) return;

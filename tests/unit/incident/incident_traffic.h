@@ -45,6 +45,11 @@ class IncidentTraffic {
     bool is_answered = true;
     bool has_random_protocols = false;  // From 64 to 127.
     Duration answer_delay{};            // Of the SYN-ACKs, after they have left the alliance.
+    // The packets wait for `queue_delay` before they reach this link end, "LINK@MEMBER", and then
+    // until the next multiple of `queue_release_interval`.
+    std::string queue_end;
+    Duration queue_delay{};
+    Duration queue_release_interval = 1ns;
     // If set, each packet replies to a delivered packet of that flow: one to each of them, or at a
     // `pps` above 0 to random recent ones.
     Flow* requests = nullptr;
@@ -108,12 +113,13 @@ class IncidentTraffic {
     std::vector<Crossing> reverse;
     std::vector<Crossing> ack_crossings;  // Empty: as `forward`.
     std::multimap<TimePoint, lab::Packet> delayed_answers;
+    std::multimap<TimePoint, lab::Packet> queued_packets;
   };
 
   void run_tick();
   std::vector<Crossing> list_crossings(const Path& path);
   void generate_packets(Sender& sender, std::vector<std::pair<Sender*, lab::Packet>>& packets);
-  void forward_packet(Sender& sender, lab::Packet packet);
+  void forward_packet(Sender& sender, lab::Packet packet, bool leaves_queue = false);
   // Returns false if a rule drops the packet.
   bool cross_links(std::span<const Crossing> crossings, PacketSpec spec,
                    const DigestInput& input) const;

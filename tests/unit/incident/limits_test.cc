@@ -6,7 +6,7 @@ namespace {
 
 using testing::IsEmpty;
 
-TEST_F(IncidentTest, FirstRoundLimitsEntryWithOnePercent) {
+TEST_F(IncidentTest, SecondLookLimitsEntryWithOnePercent) {
   add_flow(kFromD2, 200);
   start_alliance();
   add_flow(kFromC, 19'800);
@@ -15,7 +15,7 @@ TEST_F(IncidentTest, FirstRoundLimitsEntryWithOnePercent) {
   run_for(80ms);
 
   const wire::IncidentFindings findings = get_view().findings;
-  EXPECT_EQ(findings.round_count(), 1);
+  EXPECT_EQ(findings.round_count(), 2);
   EXPECT_EQ(get_limited_links(), (Names{"c-edge", "d-edge"}));
   ASSERT_EQ(findings.ingress_size(), 2);
   EXPECT_NEAR(findings.ingress(1).share(), 0.01, 0.003);

@@ -68,6 +68,27 @@ TEST_F(IncidentTest, AlertIsNotAcknowledgedWithFullDisk) {
   EXPECT_EQ(get_service(1).list_incidents().size(), 1);
 }
 
+TEST_F(IncidentTest, UnreadableOldEventsDelayNoChangeAndHideNoCopy) {
+  start_alliance();
+  open_incident();
+  ASSERT_TRUE(close_incident());
+  kill_managers('a');
+  MemoryEventStorage& disk = disks_.at({get_asn('a'), Role::kManager, "0"});
+  ASSERT_TRUE(disk.scan_after(0, [&](const wire::Event& event) {
+    disk.unreadable_writer_ids.insert(event.writer_id());
+    return true;
+  }));
+  disks_.at({get_asn('a'), Role::kManager, "1"}) = {};
+  start_managers('a');
+  run_for(10s);
+  const TimePoint start_time = loop_.now();
+  const IncidentChange opened = submit_alert(make_alert()).value();
+  id_ = opened.incident.id;
+  EXPECT_EQ(opened.copy_count, 2);
+  EXPECT_EQ(close_incident().value().copy_count, 2);
+  EXPECT_LT(loop_.now() - start_time, 1s);
+}
+
 TEST_F(IncidentTest, IsolatedReplicaSendsClientToAnother) {
   start_alliance();
   connect_replicas(false);

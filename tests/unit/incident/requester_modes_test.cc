@@ -63,6 +63,25 @@ TEST_F(PrefixPolicyTest, OrderedProposalSurvivesATakeover) {
   EXPECT_LT(measure_delivered_pps(flood, 5s), 0.02 * flood.pps);
 }
 
+TEST_F(PrefixPolicyTest, DryRunSurvivesATakeoverWithoutTheMembersReport) {
+  const Flow& flood = start_flood(3000, {.mode = wire::REQUESTER_MODE_OBSERVE});
+  run_for(5s);
+  network_.set_interceptor([](const NodeId& sender, const NodeId& receiver, wire::Envelope&) {
+    return receiver.asn != get_asn('a') || sender.asn == receiver.asn;
+  });
+  kill_manager('a', 0);
+  for (int step = 0; step < 100; ++step) {
+    const auto leases = get_manager('c').get_orders().list_leases();
+    ASSERT_EQ(std::ranges::count(leases, wire::LEASE_STATE_DRY_RUN, &wire::LeaseStatus::state), 1)
+        << "at step " << step;
+    // A proposal would replace the dry run, which a one-way order would then withdraw.
+    ASSERT_EQ(get_view(1).findings.proposals_size(), 0) << "at step " << step;
+    run_for(100ms);
+  }
+  EXPECT_EQ(get_view(1).driver_name, "1");
+  EXPECT_EQ(flood.dropped_count, 0);
+}
+
 TEST_F(PrefixPolicyTest, ModeChangesApplyToAnOpenIncident) {
   const Flow& flood = start_flood(3000, {.mode = wire::REQUESTER_MODE_MANUAL});
   expect_limits_throughout({}, 10s);

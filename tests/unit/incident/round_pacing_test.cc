@@ -335,8 +335,26 @@ TEST_F(RoundPacingTest, OverloadedAllianceCompletesEveryIncident) {
   EXPECT_LT(to_seconds(loop_.now() - start_time), 45);
 }
 
+TEST_F(RoundPacingTest, IncidentsShareOneBudgetForRetriesThatFail) {
+  // A retry gets five late answers, and loses the other twenty.
+  set_latencies([](uint32_t asn) -> std::optional<Duration> {
+    if (asn > 20) return std::nullopt;
+    return asn <= 15 ? 2s : 5s;
+  });
+  for (int incident = 0; incident < 50; ++incident) start_driver();
+  loop_.run_for(10s);
+  const auto retry_count = std::ranges::count(queries_, 25, &SentQuery::target_count);
+  EXPECT_GE(retry_count, 1);
+  EXPECT_LE(retry_count,
+            RoundRetryBudget::kMaxTokenCount + 10 * RoundRetryBudget::kTokensPerSecond);
+
+  set_latencies([](uint32_t /*asn*/) { return 50ms; });
+  loop_.run_for(20s);
+  EXPECT_TRUE(std::ranges::all_of(drivers_, has_complete_round));
+}
+
 TEST_F(RoundPacingTest, LateTimersSpaceTheRounds) {
-  RoundPacer pacer(loop_);
+  RoundPacer pacer(loop_, get_retry_budget());
   loop_.set_scheduling_delay(500ms);
   EXPECT_LT(pacer.get_earliest_round_time(), loop_.now());
   pacer.record_outcome({.start_time = loop_.now(), .query_time = loop_.now(), .is_final = true});

@@ -1,4 +1,7 @@
 // A takeover loses the driver's evidence, so it must happen only when it helps.
+#include <gtest/gtest-spi.h>
+
+#include "incident/findings/limit_state.h"
 #include "tests/support/counter_watcher.h"
 #include "tests/unit/incident/incident_fixture.h"
 
@@ -265,6 +268,56 @@ TEST_F(IncidentTest, PlainRuleThatDropsASignatureDoesNotTurnOnTheRateTestForACro
   expect_limits_throughout({"c-edge"}, 20s);
   flood.pps = 3000;
   expect_limits_throughout({"c-edge"}, 15s);
+}
+
+TEST_F(IncidentTest, InheritedEntryWithARuleIsLimitedBeforeItsCountArrives) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident();
+  run_for(3s);
+  IncidentView view = get_view();
+  ASSERT_EQ(view.findings.ingress_size(), 1);
+  // A new driver reports these values until it has evidence or a count for the link.
+  wire::IncidentFindings::Entry& entry = *view.findings.mutable_ingress(0);
+  entry.set_limit_state(wire::LIMIT_STATE_NO_FLOOD);
+  entry.set_is_offered_unknown(true);
+  view.findings.set_is_flooded(true);
+  EXPECT_EQ(get_limit_state(view, entry), wire::LIMIT_STATE_LIMITED);
+  view.findings.clear_limits();
+  EXPECT_EQ(get_limit_state(view, entry), wire::LIMIT_STATE_UNLIMITED);
+}
+
+// The SYN-ACKs leave on another link than their SYNs entered, so only the probe of a-victim sees
+// handshakes.
+class AsymmetricCrowdTest : public IncidentTest {
+ protected:
+  void SetUp() override {
+    traffic_.are_answers_visible = true;
+    Flow& crowd = add_clients(kFromC, 50);
+    crowd.answer_path = {"a-edge", "a-victim"};
+    start_alliance();
+    run_for(10s);
+    crowd.pps = 250;
+    open_incident();
+    expect_limits_throughout({}, 12s);
+  }
+};
+
+TEST_F(AsymmetricCrowdTest, NewDriverWithoutTheVictimsProbeAwaitsHandshakes) {
+  kill_probe("a-victim@a");
+  kill_manager('a', 0);
+  expect_limits_throughout({}, 8s);
+  ASSERT_EQ(get_view(1).driver_name, "1");
+  EXPECT_EQ(get_named_links(1), Names{});
+  start_probe("a-victim@a");
+  expect_limits_throughout({}, 20s);
+  EXPECT_EQ(get_named_links(1), Names{});
+}
+
+TEST_F(AsymmetricCrowdTest, KnownIssueCrowdIsNamedInALongOutageOfTheVictimsProbe) {
+  kill_probe("a-victim@a");
+  run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_named_links(), Names{}), "c-edge");
 }
 
 }  // namespace

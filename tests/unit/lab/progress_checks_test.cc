@@ -197,6 +197,23 @@ TEST_F(ProgressTest, EndedFloodMustBeNamedWhileItIsRetained) {
   }
 }
 
+TEST_F(ProgressTest, EndedFloodIsDueOnlyWhileAProbeWithItsSamplesIsReachable) {
+  get_flood()["stop_s"] = 7;
+  add_fault("partition", "probe:a-victim@64512", 7.5, kForever);
+  EXPECT_TRUE(is_due());
+  add_fault("kill", "probe:a-b@64512", 0, 7.5);
+  EXPECT_FALSE(is_due());
+}
+
+TEST_F(ProgressTest, NodeIsDownIfTwoSlowFaultsLeaveItNoTime) {
+  const Json slices = {{"value", 100}, {"period_ms", 1000}};
+  add_fault("slow", "manager:64512", 6, kForever).update(slices);
+  add_fault("slow", "manager:64512", 7.05, kForever).update(slices);
+  EXPECT_TRUE(is_due());
+  add_fault("slow", "manager:64512", 7.5, kForever).update(slices);
+  EXPECT_FALSE(is_due());
+}
+
 TEST_F(ReportTest, EntryNeedsOnePercentAndAHundredPackets) {
   Json& flood = add_flow(460, {"a-edge", "a-victim"});
   flood.update({{"attack", true}, {"start_s", 5}});
@@ -298,6 +315,38 @@ TEST_F(ReportTest, RefusingPolicyExemptsTheLimitButNotTheName) {
 TEST_F(ReportTest, ManualPolicyExemptsTheLimitUntilItsApproval) {
   events_.erase("rule");
   scenario_["networks"][1]["policy"] = {{"mode", "manual"}};
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  add_action("approve", 9);
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+}
+
+TEST_F(ReportTest, ApprovalOfAnotherFloodsSignatureRequiresAFurtherLeaseRequest) {
+  scenario_["networks"][1]["policy"] = {{"mode", "manual"}};
+  add_flow(45000, kMainPath)
+      .update({{"attack", true}, {"start_s", 5}, {"headers", {{"tcp_window", 512}}}});
+  add_flow(100, {"a-edge", "a-victim"});
+  events_["rule"]["pattern"] = {{"tcp_window", 512}};
+  add_action("approve", 8.5);
+  events_["approve"]["lease"] = "first";
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+
+  const auto set_awaiting_lease = [&](double time_s, const char* id, const char* link) {
+    Json& event = events_["lease request"] = Json(events_["incident"]);
+    event.update({{"t_s", time_s}, {"request_s", time_s}, {"response_s", time_s}});
+    event["body"]["limits"].push_back({{"id", id},
+                                       {"asn", 64513},
+                                       {"link", link},
+                                       {"direction", "in"},
+                                       {"vector", "tcp_syn"},
+                                       {"state", "awaiting_approval"}});
+  };
+  set_awaiting_lease(20, "first", "b-edge");
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+  set_awaiting_lease(20, "second", "b-exit");
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+  set_awaiting_lease(39.5, "second", "b-edge");
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+  set_awaiting_lease(20, "second", "b-edge");
   EXPECT_THAT(list_broken_promises(), IsEmpty());
   add_action("approve", 9);
   EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));

@@ -364,14 +364,30 @@ TEST_F(QueryResponderTest, GapOrFullSummaryPreventsPruning) {
 TEST_F(QueryResponderTest, SurveyClaimsAbsenceOnlyOnProofAndCausesNoLookup) {
   sends_surveys_ = true;
   summary_.add_gaps()->set_start_age_ms(500);
+  summary_.mutable_gaps(0)->set_reason(wire::GAP_REASON_STALLED);
   add_bucket(kVictim, 30s);
   for (const Duration sample_age : {30s, 0s, 15s}) {
     EXPECT_FALSE(causes_lookup(sample_age));
-    EXPECT_EQ(answers_.back().is_scope_absent(), sample_age == 15s);
+    // An origin of 3ceab89 takes only an answer without links for absence.
+    EXPECT_EQ(answers_.back().is_scope_absent() && answers_.back().links().empty(),
+              sample_age == 15s);
   }
+  EXPECT_FALSE(answers_.at(0).is_scope_absent());
+  ASSERT_EQ(answers_.at(1).links_size(), 1);
+  EXPECT_EQ(answers_.at(1).links(0).results(0).gaps(0).reason(), wire::GAP_REASON_STALLED);
   network_.disconnect(kManager, kProbe);
   EXPECT_FALSE(causes_lookup(15s));
-  EXPECT_FALSE(answers_.at(3).is_scope_absent());
+  EXPECT_TRUE(answers_.at(3).is_scope_absent());
+  EXPECT_EQ(get_unreached_reason(), "probe_down");
+}
+
+TEST_F(QueryResponderTest, SurveyOfALinkWithAGapAndTrafficNeedsTheSamples) {
+  sends_surveys_ = true;
+  summary_.add_gaps()->set_start_age_ms(500);
+  add_bucket(kVictim, 0s);
+  EXPECT_FALSE(causes_lookup());
+  EXPECT_FALSE(answers_.at(0).is_scope_absent());
+  EXPECT_EQ(run_unsigned_survey(), wire::SURVEY_VERDICT_NEEDS_SAMPLES);
 }
 
 TEST_F(QueryResponderTest, WatchReachesProbeWithUnsampledTrafficInItsPrefix) {
@@ -494,21 +510,23 @@ TEST_F(QueryResponderTest, UnsignedSurveyDeclaresUnprobedLinks) {
   EXPECT_EQ(lookup_count_, 0);
 }
 
-TEST_F(QueryResponderTest, UnsignedSurveyNeedsSamplesAfterTrafficOrAGap) {
+TEST_F(QueryResponderTest, UnsignedSurveyNeedsSamplesAfterTrafficAndASignedSurveyAfterAGap) {
+  probes_.set_links({{.id = {"edge"}, .probe = Endpoint{}}});
   add_bucket(kVictim, 0s);
   EXPECT_EQ(run_unsigned_survey(), wire::SURVEY_VERDICT_NEEDS_SAMPLES);
   loop_.run_for(10s);
   summary_.Clear();
-  EXPECT_NE(run_unsigned_survey(), wire::SURVEY_VERDICT_NEEDS_SAMPLES);
+  EXPECT_EQ(run_unsigned_survey(), wire::SURVEY_VERDICT_ABSENT);
   summary_.add_gaps()->set_start_age_ms(500);
-  EXPECT_EQ(run_unsigned_survey(), wire::SURVEY_VERDICT_NEEDS_SAMPLES);
+  EXPECT_EQ(run_unsigned_survey(), wire::SURVEY_VERDICT_NEEDS_SIGNED_SURVEY);
 }
 
-TEST_F(QueryResponderTest, UnsignedSurveyNeedsSamplesWithoutASummary) {
+TEST_F(QueryResponderTest, UnsignedSurveyNeedsASignedOneWithoutASummary) {
+  probes_.set_links({{.id = {"edge"}, .probe = Endpoint{}}});
   network_.set_interceptor([](const NodeId&, const NodeId&, wire::Envelope&) { return false; });
-  EXPECT_EQ(run_unsigned_survey(), wire::SURVEY_VERDICT_NEEDS_SAMPLES);
+  EXPECT_EQ(run_unsigned_survey(), wire::SURVEY_VERDICT_NEEDS_SIGNED_SURVEY);
   network_.disconnect(kManager, kProbe);
-  EXPECT_EQ(run_unsigned_survey(), wire::SURVEY_VERDICT_NEEDS_SAMPLES);
+  EXPECT_EQ(run_unsigned_survey(), wire::SURVEY_VERDICT_NEEDS_SIGNED_SURVEY);
 }
 
 TEST_F(QueryResponderTest, FrequentSurveysShareTwoSummariesASecond) {

@@ -70,6 +70,19 @@ TEST_F(AbandonedSynTest, TransitInACountIsNotDroppedSyns) {
   EXPECT_TRUE(hides_retransmissions(get_input(), stream_, entry, 0));
 }
 
+TEST_F(AbandonedSynTest, OnlyConcurrentCompletionsCountBehindAnOutboundRule) {
+  stream_.groups = {{.filter = syns_, .plain_filter = syns_, .uses_handshakes = true}};
+  const ConfirmedEntry entry{.key = {kEdge},
+                             .traffic = {{.complete_count = 100, .incomplete_count = 20}},
+                             .groups = {{.failures = {.complete_count = 3}}}};
+  set_count({kEdge, syns_}, 230, 60);
+  EXPECT_EQ(count_concurrent_completions(get_input(), stream_, entry, 0), 100);
+  add_lease({{kMember, LinkId{"victim"}, wire::DIRECTION_OUT}, syns_}, 10);
+  EXPECT_EQ(count_concurrent_completions(get_input(), stream_, entry, 0), 4);
+  set_count({kEdge, syns_}, 50, 60);
+  EXPECT_EQ(count_concurrent_completions(get_input(), stream_, entry, 0), 100);
+}
+
 TEST_F(AbandonedSynTest, FewerFailuresShowAFloodBehindAnotherIncidentsRule) {
   LinkTraffic traffic{.complete_count = 300,
                       .incomplete_count = 50,

@@ -55,6 +55,18 @@ TEST_F(CapacityTest, RulesMakeUpForOneThatPassesItsCeiling) {
   EXPECT_NEAR(get_rate_pps({kEdge, kUdp}) + get_rate_pps({kOtherEdge, kUdp}), 3000, 20);
 }
 
+TEST_F(CapacityTest, RulePassesWhatTheRulesOfAnotherVectorLeaveUnused) {
+  const TrafficFilter icmp{kUdp.destination, wire::VECTOR_ICMP};
+  stream_.groups.push_back({.filter = icmp, .plain_filter = icmp, .ceiling_pps = 20});
+  stream_.groups[add_plain_group(600)].is_overlapped = false;
+  add_traffic(kThirdEdge, 0, 10'000, 20);
+  add_traffic(kEdge, 1, 10'000, 200);
+  capacity_.packet_rate = PacketRate{3000};
+  EXPECT_NEAR(get_rate_pps({kEdge, kUdp}), 1500, 1);
+  stream_.found.totals[0].delivered_pps = 100;
+  EXPECT_NEAR(get_rate_pps({kEdge, kUdp}), 2900, 1);
+}
+
 TEST_F(CapacityTest, TrafficOutsideTheFilterFollowsTheClients) {
   add_plain_flood();
   capacity_ = {.line_rate = BitRate{4e6}, .background = {.pps = 1000, .line_bps = 1e6}};
@@ -182,6 +194,13 @@ TEST(ServiceCapacityTest, IsTheAnswerRateOnceRequestsGoUnanswered) {
 
 TEST(ServiceCapacityTest, OneAnswerForSeveralPacketsOfAFlowIsNoSaturation) {
   EXPECT_FALSE(measure_service(100, 2800).at(wire::VECTOR_UDP).is_saturated);
+}
+
+TEST(ServiceCapacityTest, PacketsOutsideSessionsDoNotLowerTheBudget) {
+  const ServiceCapacity capacity = measure_service(50, 1400).at(wire::VECTOR_UDP);
+  EXPECT_NEAR(capacity.estimate_capacity_pps(), 2000, 1);
+  EXPECT_NEAR(capacity.get_budget_pps(), 4000, 1);
+  EXPECT_EQ(measure_service(50, 2000).at(wire::VECTOR_UDP).get_budget_pps(), 2000);
 }
 
 TEST(ServiceCapacityTest, UnansweredFloodWithASignatureIsNoSaturation) {

@@ -61,6 +61,32 @@ TEST_F(GatedCrowdTest, LinksWithoutSamplesHaveNotRisen) {
   EXPECT_EQ(list_plain_rules(), std::set{kEdge});
 }
 
+TEST_F(GatedCrowdTest, SamplingErrorOfTheVictimsCeilingIsNoMissingLink) {
+  stream_.groups[add_plain_traffic({2200, 2200, 2200})].ceiling_pps = 1.1 * kVictimCeilingPps;
+  EXPECT_EQ(list_plain_rules(), std::set<DirectedLink>());
+}
+
+TEST_F(GatedCrowdTest, NoLinkIsLimitedWhileTheLoadIsUnderTwiceTheCrowd) {
+  add_plain_traffic({9000, 3000, 3000});
+  EXPECT_EQ(list_plain_rules(), std::set<DirectedLink>());
+  set_count({kEdge, kUdp}, 13'000, kLinkCeilingPps);
+  EXPECT_EQ(list_plain_rules(), std::set{kEdge});
+}
+
+TEST_F(GatedCrowdTest, RareVectorFollowsTheCrowdOfTheMainOne) {
+  const TrafficFilter icmp{kUdp.destination, wire::VECTOR_ICMP};
+  stream_.groups.push_back({.filter = icmp, .plain_filter = icmp, .ceiling_pps = 220});
+  stream_.groups[add_plain_group(kVictimCeilingPps)].is_overlapped = false;
+  add_traffic(kEdge, 0, 300, 120);
+  set_count({kEdge, kUdp}, 0, kLinkCeilingPps);
+  for (const DirectedLink& link : {kEdge, kOtherEdge, kThirdEdge})
+    add_traffic(link, 1, 1000, kLinkCeilingPps);
+  EXPECT_TRUE(get_plan().limits.contains({kEdge, icmp}));
+  for (const DirectedLink& link : {kEdge, kOtherEdge, kThirdEdge})
+    set_count({link, kUdp}, 3000, kLinkCeilingPps);
+  EXPECT_TRUE(get_plan().limits.empty());
+}
+
 TEST_F(GatedCrowdTest, CrowdBesideACopyingFloodIsServedFirst) {
   add_plain_traffic({30'000, 2500, 2500});
   EXPECT_EQ(list_plain_rules(), std::set{kEdge});
@@ -86,6 +112,23 @@ TEST_F(GatedCrowdTest, TransitOfALinkIsNotCountedTwice) {
   stream_.window.add_round(std::make_shared<RoundResult>(Asn{64512}, samples));
   stream_.found.own_fractions[{kEdge, kUdp}] = 1.0 / 3;
   EXPECT_EQ(list_plain_rules(), std::set<DirectedLink>());
+}
+
+TEST_F(GatedCrowdTest, BoundaryAndTheEntryBehindItAreNotCountedTwice) {
+  add_signature_group(123, 320);
+  const size_t plain = add_plain_group(320);
+  add_traffic(kEdge, 0, 45, 20);
+  add_traffic(kOtherEdge, plain, 150, 320);
+  add_traffic(kThirdEdge, plain, 150, 320);
+  stream_.found.totals[plain].delivered_pps = 150;
+  std::vector<ConfirmedEntry>& entries = stream_.found.entries;
+  entries[2].key.kind = EntryKind::kBoundary;
+  stream_.found.own_fractions[{kThirdEdge, kUdp}] = 1;
+  for (const bool has_member_returned : {true, false}) {
+    entries[1].is_in_latest_round = has_member_returned;
+    entries[2].is_in_latest_round = !has_member_returned;
+    EXPECT_EQ(get_plan().entries.at(kEdge).reason, wire::VERDICT_REASON_WITHIN_BUDGET);
+  }
 }
 
 TEST_F(GatedCrowdTest, CopyingFloodOfAnotherVectorDoesNotCondemnACrowd) {
@@ -223,6 +266,14 @@ TEST_F(LostAckTest, FailuresOfAllLinksCountOnlyOnceTheyOutlastTheFloodsLimit) {
   EXPECT_EQ(list_plain_rules().size(), 0);
   lease.state_time = now_ - 5s;
   EXPECT_EQ(list_plain_rules().size(), 3);
+}
+
+TEST_F(LostAckTest, FloodOfAnotherVectorNeedsNoSignatureToExplainThem) {
+  const TrafficFilter icmp{kUdp.destination, wire::VECTOR_ICMP};
+  stream_.groups[0] = {.filter = icmp, .plain_filter = icmp, .ceiling_pps = 220};
+  EXPECT_EQ(list_plain_rules().size(), 3);
+  stream_.found.totals[0].delivered_pps = 50'000;
+  EXPECT_EQ(list_plain_rules().size(), 0);
 }
 
 TEST_F(LostAckTest, FailuresOfSomeLinksCountAtOnce) {

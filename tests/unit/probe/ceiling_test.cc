@@ -369,6 +369,27 @@ TEST_F(CeilingTableTest, LearnsAPrefixThatJoinsLater) {
   EXPECT_EQ(get_ceiling(1), 200);
 }
 
+TEST_F(CeilingTableTest, WithdrawnPrefixKeepsItsCeilingsWhileItIsWatched) {
+  const std::vector filters{TrafficFilter{*parse_prefix("10.0.0.1/32")}};
+  const auto republish_prefix = [&] {
+    set_prefixes({"11.0.0.0/24"});
+    add_seconds({{1, 9000}}, 20);
+    set_prefixes({"10.0.0.0/8", "11.0.0.0/24"});
+  };
+  add_seconds({{1, 90}}, 10);
+  table_.set_watched_filters(filters);
+  republish_prefix();
+  EXPECT_EQ(get_ceiling(1), 200);
+
+  set_prefixes({"11.0.0.0/24"});
+  table_.set_watched_filters({});
+  table_.set_watched_filters(filters);
+  republish_prefix();
+  EXPECT_EQ(get_ceiling(1), -1);
+  republish_prefix();
+  EXPECT_EQ(get_ceiling(1), -1);
+}
+
 TEST_F(CeilingTableTest, OverlappingPrefixKeepsTheLearnedCeilings) {
   add_seconds({{1, 90}, {257, 50}}, 10);
   set_prefixes({"10.0.0.0/8", "10.0.0.0/24", "10.0.0.0/23"});

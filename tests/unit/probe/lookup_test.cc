@@ -284,5 +284,20 @@ TEST_F(LookupTest, OnlyTheSegmentsOfAPossiblyMergedPacketAreUnknown) {
   EXPECT_EQ(count_unknown(look_up(generate_packets(other_flow, 10))), 0);
 }
 
+TEST_F(LookupTest, GapOfAPossiblyMergedPacketHasThatPacketsFraction) {
+  const std::vector<Sample> samples = generate_packets(syn_flow_, 4);
+  PacketBatch batch;
+  batch.packet_count = 2;
+  std::ranges::transform(std::span(samples).last(2), batch.inputs.begin(), &Sample::input);
+  sink_->record_packets(kOut, batch);
+  sink_->mark_flow_uncertain(kOut, samples[0].input);
+  for (const Duration delay : {0s, 2s}) {  // The bucket is open, and then sealed.
+    loop_.run_for(delay);
+    const wire::DirectionResult result = look_up(samples);
+    ASSERT_EQ(result.gaps_size(), 1);
+    EXPECT_DOUBLE_EQ(result.gaps(0).lost_fraction(), 1.0 / 3);
+  }
+}
+
 }  // namespace
 }  // namespace bifrost

@@ -32,6 +32,7 @@ class SimulatedRing final : public FrameRing, public RingSource {
   struct Callbacks {
     std::function<uint32_t(int64_t number)> count_frames;
     std::function<void(int64_t number, FrameDispatcher&)> dispatch_block;
+    std::function<void()> on_interface_check;
   };
 
   SimulatedRing(const Clock& clock, Callbacks callbacks)
@@ -63,7 +64,10 @@ class SimulatedRing final : public FrameRing, public RingSource {
 
   std::vector<FrameRing*> list_rings() override { return {this}; }
   bool take_carrier_loss() override { return false; }
-  Result<> check_interface() override { return {}; }
+  Result<> check_interface() override {
+    callbacks_.on_interface_check();
+    return {};
+  }
 
  private:
   int64_t get_open_number() const { return clock_.now().time_since_epoch() / kBlockDuration; }
@@ -94,7 +98,8 @@ class OverloadTest : public ProbeTest, public testing::WithParamInterface<Overlo
       return std::make_unique<SimulatedRing>(
           loop_, SimulatedRing::Callbacks{
                      [this](int64_t number) { return 3 + 2 * count_flood_syns(number); },
-                     std::bind_front(&OverloadTest::dispatch_block, this)});
+                     std::bind_front(&OverloadTest::dispatch_block, this),
+                     [this] { on_interface_check_(); }});
     };
     input_ = create_ring_input(
                  "ring", {.direction_rule = DirectionRule::kHost, .offloads = OffloadState::kOff},
@@ -165,6 +170,7 @@ class OverloadTest : public ProbeTest, public testing::WithParamInterface<Overlo
   }
 
   std::unique_ptr<CaptureInput> input_;
+  std::function<void()> on_interface_check_ = [] {};
   int64_t flood_start_ = INT64_MAX;
   std::chrono::duration<double> cpu_credit_{};
 };
@@ -193,6 +199,14 @@ TEST_P(OverloadTest, RateOutlastsASecondWithoutAnyRead) {
   EXPECT_NEAR(request_samples(1s).rates().offered_pps() / (kFloodPps + kClientPps), 1, 0.1);
 }
 
+TEST_P(OverloadTest, RateOutlastsSeveralSecondsWithoutAnyRead) {
+  run_reader(2s);
+  request_samples(1s);
+  run_reader(3s);
+  loop_.run_for(4s);
+  EXPECT_NEAR(request_samples(1s).rates().offered_pps() / (kFloodPps + kClientPps), 1, 0.1);
+}
+
 TEST_P(OverloadTest, RatesIncludeTheSkippedPackets) {
   run_reader(2s);
   request_samples(1s);  // Starts a watch.
@@ -201,6 +215,33 @@ TEST_P(OverloadTest, RatesIncludeTheSkippedPackets) {
     const wire::RateReport rates = request_samples(1s).rates();
     EXPECT_NEAR(rates.offered_pps() / (kFloodPps + kClientPps), 1, 0.1) << count;
     EXPECT_LT(rates.peak_pps() / (kFloodPps + kClientPps), 1.1) << count;
+  }
+}
+
+TEST_P(OverloadTest, RatesAreRightWhileTheReaderPausesWithinADrain) {
+  run_reader(2s);
+  request_samples(1s);
+  run_reader(2s);
+  int drain_count = 0;
+  on_interface_check_ = [&] {
+    if (++drain_count % 8 != 0) return;
+    for (int count = 0; count < 2; ++count) {
+      loop_.run_for(150ms);
+      EXPECT_NEAR(request_samples(1s).rates().offered_pps() / (kFloodPps + kClientPps), 1, 0.1);
+    }
+  };
+  run_reader(15s);
+}
+
+TEST_P(OverloadTest, RatesAreRightAfterASecondWithoutAnyRead) {
+  run_reader(2s);
+  request_samples(1s);
+  run_reader(3s);
+  loop_.run_for(1500ms);
+  for (int count = 0; count < 8; ++count) {
+    run_reader(250ms);
+    EXPECT_NEAR(request_samples(1s).rates().offered_pps() / (kFloodPps + kClientPps), 1, 0.1)
+        << count;
   }
 }
 

@@ -108,7 +108,16 @@ TEST_F(ProfileTest, LearnsNothingAboveTheCeilingOrFromAnIncident) {
   const wire::NormalProfile profile = request_profile().profile();
   EXPECT_EQ(sum_flood_rates(profile), 0);
   EXPECT_NEAR(sum_rates(profile, make_filter(kVictim)), 100, 3);
-  EXPECT_NEAR(profile.learned_ms(), 39'000, 3000);
+  EXPECT_NEAR(profile.learned_ms(), 36'000, 3000);
+}
+
+TEST_F(ProfileTest, LearnsNothingFromTheLastEightSecondsBeforeAnIncident) {
+  add_initial_flow({make_spec(kVictim), 100});
+  start_probe();
+  loop_.run_for(20s);
+  add_flow(make_flood(50));
+  loop_.run_for(7900ms);
+  EXPECT_EQ(sum_flood_rates(request_profile().profile()), 0);
 }
 
 TEST_F(ProfileTest, LearnsNothingFromAFloodThatOutlastsItsWatch) {

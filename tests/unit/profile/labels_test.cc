@@ -106,6 +106,29 @@ TEST_F(LabelsTest, LengthSignatureMatchesBeforeARouterInsertsTheMssOption) {
   EXPECT_FALSE(normal_.packets.front().fits(group.filter));
 }
 
+TEST_F(LabelsTest, EphemeralRangeThatTwoClientHostsHaveNotReachedIsNoSignature) {
+  for (const int first_port : {33'000, 50'000}) {
+    SCOPED_TRACE(first_port);
+    reset_traffic();
+    normal_.are_answers_visible = true;
+    int connection_count = 0;
+    add_packets(normal_.packets, wire::VECTOR_TCP_SYN, 100, 256, [&](PacketSpec& spec) {
+      const int host_index = ++connection_count % 2;
+      spec.source.bytes = {23, 40, uint8_t(host_index), 1};
+      spec.source_port = first_port + 5000 * host_index + 4 * connection_count;
+    });
+    const auto edit_flood = [&](PacketSpec& spec) {
+      spec.source.bytes[0] = 100;
+      spec.source.bytes[1] = 64 + random_() % 16;
+      spec.source_port = 32'768 + random_() % 28'232;
+    };
+    add_flood(wire::VECTOR_TCP_SYN, 2000, edit_flood);
+    EXPECT_THAT(describe_groups(), IsEmpty());
+    add_flood(wire::VECTOR_TCP_SYN, 2000, edit_flood, Handshake::kIncomplete);
+    EXPECT_THAT(describe_groups(), ElementsAre(testing::HasSubstr("from 100.")));
+  }
+}
+
 TEST_F(LabelsTest, NewVectorWithinTheCeilingsMarginIsASignature) {
   filter_.vector = wire::VECTOR_ANY;
   add_clients(wire::VECTOR_TCP_ACK, 100);

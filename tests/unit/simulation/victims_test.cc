@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "lab/report/victim_outcome.h"
 #include "tests/simulation/simulation.h"
@@ -7,13 +8,21 @@ namespace bifrost::simulation {
 namespace {
 
 // Plays `victim_case` at a fiftieth of its rates.
-void expect_all_goals(const lab::VictimCase& victim_case, const char* verdict_policy) {
+lab::VictimOutcome play_victim(const lab::VictimCase& victim_case, const char* verdict_policy) {
   constexpr double kRateScale = 50;
   lab::Json document = lab::build_victim_scenario(victim_case, kRateScale);
   document["verdict_policy"] = verdict_policy;
   const lab::Scenario scenario = lab::parse_scenario(document).value();
-  const lab::VictimOutcome outcome =
-      lab::measure_victim_outcome(scenario, run_simulation(scenario));
+  return lab::measure_victim_outcome(scenario, run_simulation(scenario));
+}
+
+bool meets_goal(uint64_t seed, std::string_view goal) {
+  const lab::VictimCase victim_case = lab::generate_victim_case(seed);
+  return lab::check_victim_goals(victim_case, play_victim(victim_case, "gated")).at(goal);
+}
+
+void expect_all_goals(const lab::VictimCase& victim_case, const char* verdict_policy) {
+  const lab::VictimOutcome outcome = play_victim(victim_case, verdict_policy);
   EXPECT_THAT(lab::check_victim_goals(victim_case, outcome),
               testing::Each(testing::Pair(testing::_, true)));
   EXPECT_THAT(outcome.innocent_links, testing::IsEmpty());
@@ -40,7 +49,20 @@ TEST_P(GeneratedVictimTest, MeetsAllGoalsWithTheGate) {
   expect_all_goals(lab::generate_victim_case(GetParam()), "gated");
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, GeneratedVictimTest, testing::Values(31, 38, 1067, 1120, 1200));
+INSTANTIATE_TEST_SUITE_P(Seeds, GeneratedVictimTest,
+                         testing::Values(31, 38, 1067, 1120, 1200, 5134, 6046, 6164, 6207));
+
+// The victim's link could carry this random UDP flood, which resembles its calls.
+TEST(VictimTest, KnownIssueRuleWithoutACapacityHarmsAVictimThatCouldServeTheFlood) {
+  const bool is_harmless = meets_goal(6256, "no_harm");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_harmless), "is_harmless");
+}
+
+// The route is asymmetric, and the copied queries are under 8 times the resolver's earlier peak.
+TEST(VictimTest, KnownIssueCopyingFloodBesideASignatureKeepsTheVictimSaturated) {
+  const bool is_restored = meets_goal(6078, "not_saturated");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_restored), "is_restored");
+}
 
 }  // namespace
 }  // namespace bifrost::simulation

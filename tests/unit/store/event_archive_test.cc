@@ -5,6 +5,7 @@
 #include "common/files.h"
 #include "common/metrics.h"
 #include "store/replicated_log.h"
+#include "store/sqlite_database.h"
 #include "store/sqlite_storage.h"
 #include "tests/support/memory_event_storage.h"
 #include "tests/support/simulated_network.h"
@@ -105,6 +106,48 @@ TEST_F(EventArchiveTest, ScansEqualThoseWithoutArchive) {
                 expected_.find_logical_time(max_count).value());
     }
   }
+}
+
+TEST_F(EventArchiveTest, SearchByTimeSkipsLaterFilesButNoEarlierRecord) {
+  const auto write_event = [&](uint64_t sequence, std::optional<int64_t> original_unix_ms) {
+    wire::Event event;
+    event.set_writer_id(1);
+    event.set_sequence(sequence);
+    event.set_logical_time(sequence);
+    event.set_unix_ms(static_cast<int64_t>(sequence));
+    if (original_unix_ms) event.set_original_unix_ms(*original_unix_ms);
+    event.set_actor(std::string(1000, 'a'));
+    ASSERT_TRUE(storage_->write({&event, 1}));
+  };
+  int step_count = 0;
+  const auto find_bound = [&](int64_t unix_ms) {
+    for (step_count = 1;; ++step_count) {
+      if (const auto bound = storage_->bound_logical_time(unix_ms).value()) return *bound;
+    }
+  };
+  const auto is_just_after = [](uint64_t time) {
+    return testing::AllOf(testing::Ge(time), testing::Le(time + 10));
+  };
+  for (uint64_t sequence = 1; sequence <= 200; ++sequence)
+    write_event(sequence, sequence == 120 ? std::optional(50) : std::nullopt);
+  reopen_storage();
+  EXPECT_THAT(find_bound(30), is_just_after(30));
+  EXPECT_EQ(step_count, 1);
+  EXPECT_THAT(find_bound(50), is_just_after(120));
+  EXPECT_GE(find_bound(199), 199);
+
+  // An earlier release has written the archive.
+  storage_.reset();
+  {
+    SqliteDatabase database(path_, JournalMode::kSharedWal);
+    ASSERT_TRUE(database.open_file());
+    ASSERT_TRUE(database.execute("DROP TABLE archive_times"));
+  }
+  reopen_storage();
+  EXPECT_THAT(find_bound(30), is_just_after(30));
+  EXPECT_GT(step_count, 1);
+  write_event(201, 10);
+  EXPECT_GE(find_bound(30), 201);
 }
 
 TEST_F(EventArchiveTest, DatabaseOfFormatVersion1ShrinksToItsBound) {

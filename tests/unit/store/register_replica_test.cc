@@ -74,6 +74,19 @@ TEST_F(RegisterTest, AnyOneFailedNodeOrDiskDelaysNoConfirmation) {
   EXPECT_EQ(duration_, 3ms);
 }
 
+TEST_F(RegisterTest, WriteErrorFromBeforeARequestDoesNotRefuseIt) {
+  kill_node(1);
+  loop.run_for(3s);
+  for (const size_t index : {size_t{0}, size_t{kEnforcer}}) {
+    nodes[index].disk.is_full = true;
+    EXPECT_EQ(write_value(0, "a"), "unconfirmed");
+    EXPECT_LE(duration_, 500ms);
+    nodes[index].disk.is_full = false;
+    EXPECT_EQ(write_value(0, "b"), "confirmed");
+    loop.run_for(1s);
+  }
+}
+
 TEST_F(RegisterTest, IsolatedManagerAppliesAWriteAndReportsItUnconfirmed) {
   isolate_node(0);
   loop.run_for(3s);
@@ -85,6 +98,21 @@ TEST_F(RegisterTest, IsolatedManagerAppliesAWriteAndReportsItUnconfirmed) {
   loop.run_for(100ms);
   EXPECT_TRUE(get_replica(0).has_quorum());
   EXPECT_EQ(get_value(1, "key"), "a");
+}
+
+TEST_F(RegisterTest, ReadAsksTheEnforcerOnlyIfTheOtherManagerIsLate) {
+  bool is_manager_frozen = false;
+  int enforcer_message_count = 0;
+  network.set_interceptor([&](const NodeId& sender, const NodeId& receiver, wire::Envelope&) {
+    enforcer_message_count += receiver.role == Role::kEnforcer ? 1 : 0;
+    return !is_manager_frozen || (sender != nodes[1].id && receiver != nodes[1].id);
+  });
+  EXPECT_TRUE(refresh_node(0));
+  loop.run_for(1s);
+  EXPECT_EQ(enforcer_message_count, 0);
+  is_manager_frozen = true;
+  EXPECT_TRUE(refresh_node(0));
+  EXPECT_LT(duration_, 110ms);
 }
 
 TEST_F(RegisterTest, SilentNodesDelayAReplyByTheTimeout) {

@@ -11,6 +11,12 @@ SharedCpu::SharedCpu(TestAlliance& alliance, Duration reply_cost, std::optional<
     const TimePoint now = alliance_.loop.now();
     return now - processes_[node].busy_start.value_or(now);
   };
+  if (only_asn) {
+    alliance.get_used_time = [this, is_exempt](const NodeId& node) {
+      // Messages leave at the slice's start, and must not arrive before their sender's time.
+      return is_exempt(node) ? 0s : std::min<Duration>(send_cost_, TestAlliance::kRoundTrip / 2);
+    };
+  }
   alliance.interceptor = [this, is_exempt, only_asn](const NodeId& sender, const NodeId& receiver,
                                                      wire::Envelope& message) {
     if (sender.asn.value == only_asn && message.has_delegation()) send_cost_ += reply_cost_;
@@ -41,21 +47,22 @@ void SharedCpu::run_time_slice() {
   run_queue_.pop_front();
   Process& process = processes_.at(node);
   process.is_runnable = false;
-  const Duration cost = deliver_messages(node) + std::exchange(send_cost_, {});
+  const Duration cost = deliver_messages(node);
   const bool is_responsive =
       process.messages.empty() ||
       alliance_.loop.now() - process.messages.front().send_time < kHeartbeatTimeout;
   if (std::exchange(process.is_responsive, is_responsive) != is_responsive) {
     alliance_.set_responsive(node, is_responsive);
   }
+  const bool had_timers = only_asn_ && !process.due_timers.empty();
   for (const auto& callback : std::exchange(process.due_timers, {})) callback();
-  if (process.messages.empty()) {
+  if (process.messages.empty() && !had_timers) {
     process.busy_start.reset();
   } else {
     if (!process.busy_start) process.busy_start = alliance_.loop.now();
     wake_process(node);
   }
-  alliance_.loop.post_after(cost, [this] { run_time_slice(); });
+  alliance_.loop.post_after(cost + std::exchange(send_cost_, {}), [this] { run_time_slice(); });
 }
 
 // Returns their CPU time.

@@ -76,19 +76,29 @@ class SurveyingRequesterTest : public testing::Test, private Requester, private 
     CompletionHandler on_done;
   };
 
-  void send_query(size_t member_count, size_t sample_count, bool places_limits = false) {
+  void set_member_count(size_t member_count) {
     std::vector<Member> members(member_count);
     for (uint32_t index = 0; index < member_count; ++index) members[index].asn = {index + 1};
     roster_.set(make_test_roster(members));
+  }
+
+  // The samples are 0 to 9 s old, in turn.
+  void send_query(size_t member_count, size_t sample_count, bool places_limits = false) {
+    set_member_count(member_count);
     wire::Request request;
     *request.mutable_query() = make_large_query(sample_count, [](int) { return 0; });
+    for (size_t index = 0; index < sample_count; ++index)
+      request.mutable_query()->mutable_samples()->set_ages_ms(int(index), 1000 * (index % 10));
     if (places_limits) {
       request.set_priority(wire::PRIORITY_FIRST_ROUND);
       request.mutable_query()->mutable_limit_request();
     }
     requester_.send_request(
         request, {.timeout = places_limits ? kMaxRequestTimeout : 3s},
-        [this](Asn asn, wire::Answer&) { answered_.push_back(asn.value); },
+        [this](Asn asn, wire::Answer& answer) {
+          answered_.push_back(asn.value);
+          latest_answer_ = answer.query();
+        },
         [this](const std::vector<MemberFailure>& failures) {
           for (const MemberFailure& failure : failures) failed_.push_back(failure.asn.value);
         });
@@ -107,6 +117,7 @@ class SurveyingRequesterTest : public testing::Test, private Requester, private 
   SurveyingRequester requester_{loop_, *this, *this, roster_};
   std::deque<Call> calls_;
   std::vector<uint32_t> answered_;
+  wire::QueryAnswer latest_answer_;
   std::vector<uint32_t> failed_;
   // Of the unsigned survey, which ends at once.
   std::map<uint32_t, wire::SurveyVerdict> verdicts_;
@@ -157,6 +168,39 @@ TEST_F(SurveyingRequesterTest, AccountsForEveryMemberAcrossBothPhases) {
   EXPECT_THAT(failed_, ElementsAre(3, 4, 5));
   EXPECT_EQ(surveys.get_increase(), 1);
   EXPECT_EQ(survey_candidates.get_increase(), 3);
+}
+
+TEST_F(SurveyingRequesterTest, MemberWithAGapAndNoTrafficGetsNoSamples) {
+  send_query(kMinSurveyMemberCount, 1000);
+  wire::Answer answer;
+  answer.mutable_query()->set_is_scope_absent(true);
+  for (const int end_age_ms : {2500, 20'000}) {
+    wire::Gap& gap = *answer.mutable_query()->add_links()->add_results()->add_gaps();
+    gap.set_start_age_ms(end_age_ms + 1000);
+    gap.set_end_age_ms(end_age_ms);
+  }
+  calls_.at(0).on_answer({2}, answer);
+  calls_.at(0).on_done({});
+  loop_.run_for(1s);
+  EXPECT_EQ(calls_.size(), 1);
+  EXPECT_THAT(answered_, ElementsAre(2));
+  ASSERT_EQ(latest_answer_.links_size(), 1);
+  const auto unknown = decode_index_set(latest_answer_.links(0).results(0).unknown(), 1000).value();
+  EXPECT_EQ(unknown.size(), 100);
+  EXPECT_TRUE(std::ranges::all_of(unknown, [](uint32_t index) { return index % 10 == 3; }));
+}
+
+TEST_F(SurveyingRequesterTest, RoundForTheLateMembersOfALargeAllianceIsSurveyed) {
+  set_member_count(kMinSurveyMemberCount);
+  wire::Request request;
+  *request.mutable_query() = make_large_query(1024, [](int) { return 0; });
+  *request.mutable_query()->mutable_watch()->mutable_filter() =
+      to_wire(TrafficFilter{*parse_prefix("10.0.0.0/24")});
+  RequestOptions options;
+  for (uint32_t asn = 1; asn <= 50; ++asn) options.targets.push_back({asn});
+  requester_.send_request(request, options, nullptr, nullptr);
+  EXPECT_TRUE(calls_.at(0).request.query().is_survey());
+  EXPECT_EQ(calls_.at(0).options.targets, options.targets);
 }
 
 TEST_F(SurveyingRequesterTest, SurveyCoversTheMembersThatForwardingDidNotReach) {

@@ -13,9 +13,14 @@ class ManagerLoop final : public EventLoop {
  public:
   ManagerLoop(TestAlliance& alliance, NodeId node) : alliance_(alliance), node_(std::move(node)) {}
 
-  TimePoint now() const override { return alliance_.loop.now(); }
+  TimePoint now() const override {
+    return alliance_.loop.now() + (alliance_.get_used_time ? alliance_.get_used_time(node_) : 0s);
+  }
   WallTime wall_now() const override { return alliance_.loop.wall_now(); }
-  void post(std::function<void()> callback) override { alliance_.loop.post(std::move(callback)); }
+  void post(std::function<void()> callback) override {
+    if (!alliance_.get_used_time) return alliance_.loop.post(std::move(callback));
+    alliance_.loop.post([this, callback] { alliance_.timer_interceptor(node_, callback); });
+  }
   void run_blocking(std::function<void()> work, std::function<void()> on_done) override {
     alliance_.loop.run_blocking(std::move(work), std::move(on_done));
   }

@@ -64,6 +64,9 @@ class TestAlliance {
   SimulatedNetwork::Interceptor interceptor;  // Sees no pings.
   // If set, receives the callback of each due timer of a manager, and must run it.
   std::function<void(const NodeId&, std::function<void()>)> timer_interceptor;
+  // If set, gives the CPU time that a manager has used since the loop's clock last advanced. Its
+  // posted callbacks then pass `timer_interceptor` too.
+  std::function<Duration(const NodeId&)> get_used_time;
   // If set, gives each manager's EventLoop::get_busy_duration().
   std::function<Duration(const NodeId&)> get_busy_duration;
   // Replaces a member's default, an empty QueryAnswer after 5 ms.
