@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
+#include <iostream>
 #include <thread>
 
 #include "lab/cluster/processes.h"
@@ -20,7 +21,7 @@ constexpr Duration kReadyTimeout = 120s;
 constexpr Duration kMultiHostReadyTimeout = 600s;
 
 [[noreturn]] void exit_with(const Result<>& result) {
-  if (!result) fmt::print(stderr, "{}\n", result.error().message);
+  if (!result) std::cerr << result.error().message << '\n';
   std::_Exit(result ? EXIT_SUCCESS : EXIT_FAILURE);  // Other threads still use static objects.
 }
 

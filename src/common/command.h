@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <functional>
+#include <iostream>
 #include <map>
 
 #include "common/decimal_text.h"
@@ -14,7 +15,8 @@ namespace bifrost {
 inline void set_command_action(CLI::App& command, std::function<Result<>()> action) {
   command.callback([action = std::move(action)] {
     if (const Result<> result = action(); !result) {
-      fmt::print(stderr, "error: {}\n", result.error().message);
+      // fmt::print would throw if the log's disk is full, and abort the process.
+      std::cerr << fmt::format("error: {}\n", result.error().message);
       throw CLI::RuntimeError(1);
     }
   });
