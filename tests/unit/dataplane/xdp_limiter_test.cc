@@ -46,6 +46,20 @@ class XdpLimiterTest : public XdpFixture {
     return -1;
   }
 
+  // Makes each SYN in the pinned retransmission table older by `age`, which may be negative.
+  void add_syn_age(Duration age) const {
+    constexpr int kStampShift = 26;
+    const FileDescriptor table(bpf_obj_get((config_.pin_directory / "syn_lines").c_str()));
+    XdpSynLine line;
+    for (uint32_t index = 0; bpf_map_lookup_elem(table.get(), &index, &line) == 0; ++index) {
+      if (line.entries[0] == 0) continue;
+      for (uint32_t& entry : std::span(line.entries).first<15>()) {
+        if (entry != 0) entry -= std::chrono::nanoseconds(age).count() >> kStampShift;
+      }
+      ASSERT_EQ(bpf_map_update_elem(table.get(), &index, &line, BPF_EXIST), 0);
+    }
+  }
+
   std::string get_refusal(const Rule& rule) {
     const Result<> result = limiter_->set_rule(rule);
     return result ? "" : result.error().message;
@@ -180,9 +194,11 @@ TEST_F(XdpLimiterTest, RestartKeepsRulesCountersAndRecordedSyns) {
   ASSERT_EQ(get_refusal(rule), "");
   expected_rules[rule.match] = rule;
   EXPECT_EQ(count_delivered(), 5);
-  std::this_thread::sleep_for(600ms);
+  const TimePoint recording_time = get_time();
 
   restart_limiter();
+  // The restart may take longer than the retransmission window.
+  add_syn_age(1500ms - (get_time() - recording_time));
   EXPECT_EQ(count_delivered(), 5 + 1);  // A new burst, and one retransmission.
   const auto get_fields = [](const Rule& owner) {
     return std::tie(owner.rate, owner.expiry, owner.annotations, owner.classes, owner.bit_rate);
