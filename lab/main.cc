@@ -124,14 +124,15 @@ void add_generate_command(CLI::App& app, GeneratorOptions& options) {
   add_number("--failed-manager-fraction", options.failed_manager_fraction, 0, 1,
              "Managers that are killed or paused permanently at the first alert");
   command.add_flag("--varied", options.is_varied, "Add rare members, floods and fault timings");
-  const CLI::Option* gated =
-      command.add_flag("--gated")->description("Use the gate, not the strict policy");
+  CLI::Option* gated = command.add_flag("--gated")->description("Use the gate, as by default");
+  const CLI::Option* strict =
+      command.add_flag("--strict")->description("Use the strict policy")->excludes(gated);
   const CLI::Option* shared =
       command.add_flag("--shared-probes")->description("Serve a network's links from one process");
-  set_command_action(command, [&options, gated, shared] {
-    return generate_scenario(options).map([gated, shared](Json scenario) {
+  set_command_action(command, [&options, strict, shared] {
+    return generate_scenario(options).map([strict, shared](Json scenario) {
       if (*shared) scenario["shared_probes"] = true;
-      if (*gated) scenario["verdict_policy"] = "gated";
+      scenario["verdict_policy"] = *strict ? "strict" : "gated";
       fmt::print("{}", format_scenario(scenario));
     });
   });

@@ -187,7 +187,7 @@ struct Scenario {
   double limit_deadline_s = 30;
   double victim_answer_pps = 5000;  // For each destination address.
   // The checker applies the promises of the managers' policy.
-  bool is_gated = false;
+  bool is_gated = true;
   bool has_shared_probes = false;  // See assign_probe_processes().
   double background_mean_pps = 0;
   double background_zipf_exponent = 0.8;

@@ -170,7 +170,7 @@ class ScenarioParser {
     reader.read_number("alert_hedge_ms", scenario_.alert_hedge_ms, 0, 10000);
     read_time(reader, "warm_up_s", scenario_.warm_up_s);
     reader.read_number("victim_answer_pps", scenario_.victim_answer_pps, 0, 1e9);
-    wire::VerdictPolicy verdict_policy = wire::VERDICT_POLICY_STRICT;
+    wire::VerdictPolicy verdict_policy = wire::VERDICT_POLICY_GATED;
     reader.read_text("verdict_policy", verdict_policy, parse_verdict_policy);
     scenario_.is_gated = verdict_policy == wire::VERDICT_POLICY_GATED;
     reader.read_bool("handshakes", has_visible_answers_);

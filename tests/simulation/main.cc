@@ -23,6 +23,7 @@ struct Options {
   ScheduleFamily family = ScheduleFamily::kDefault;
   std::optional<Mutant> mutant;
   bool is_gated = false;
+  bool is_strict = false;
   std::filesystem::path list_file;
   bool plays_list = false;
   bool updates_list = false;
@@ -45,13 +46,15 @@ struct Summary {
 std::vector<RunId> list_runs(const Options& options, const ScheduleList& list) {
   std::vector<RunId> runs;
   if (options.plays_list) {
-    for (const auto& [run, promises] : list) runs.push_back(run);
+    for (const auto& [run, promises] : list) {
+      if (run.is_gated != options.is_strict) runs.push_back(run);
+    }
     return runs;
   }
   for (const uint64_t first_seed : options.first_seeds) {
     for (uint64_t index = 0; index < options.seed_count * options.timing_count; ++index) {
       runs.push_back({options.family, first_seed + index / options.timing_count,
-                      options.first_timing + index % options.timing_count});
+                      options.first_timing + index % options.timing_count, !options.is_strict});
     }
   }
   return runs;
@@ -80,7 +83,9 @@ Result<lab::Json> build_document(const Options& options, const RunId& run) {
   } else {
     BIFROST_ASSIGN(document, lab::load_json(options.scenario_file));
   }
+  // Without either flag, a scenario file keeps its own policy.
   if (options.is_gated) document["verdict_policy"] = "gated";
+  if (options.is_strict) document["verdict_policy"] = "strict";
   document["seed"] = run.seed + (run.timing << 32);
   return Result<lab::Json>(tl::in_place, std::move(document));
 }
@@ -219,8 +224,9 @@ int main(int argc, char** argv) {
       ->excludes("--shrink");
   app.add_option("--schedule-list", options.list_file,
                  "File of schedules that have failed. Its expected failures must occur");
-  app.add_flag("--gated", options.is_gated, "Play and check the gate instead of the strict policy")
-      ->excludes("--schedule-list");
+  app.add_flag("--gated", options.is_gated, "Play and check the gate, as by default");
+  app.add_flag("--strict", options.is_strict, "Play and check the strict policy")
+      ->excludes("--gated");
   app.add_flag("--listed", options.plays_list, "Play the schedules of --schedule-list")
       ->needs("--schedule-list");
   app.add_flag("--update-list", options.updates_list, "Record the results in --schedule-list")

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/enum_names.h"
 #include "lab/scenario/json_reader.h"
 
 namespace bifrost::simulation {
@@ -11,15 +12,26 @@ namespace {
 
 constexpr size_t kSeedsPerLine = 8;
 constexpr std::string_view kListComment =
-    "// Schedules that have broken a promise. `scripts/test simulation` plays them. Those under\n"
-    "// \"seeds\" must pass, and an expected failure must give exactly its violations.\n"
+    "// Schedules that have broken a promise. `scripts/test simulation` plays them under both\n"
+    "// policies. A run must give exactly the violations that are listed for its policy, if any.\n"
     "// `bifrost-simulate --schedule-list FILE --update-list` records the results of a run.\n";
+
+RunId get_other_policy_run(RunId run) {
+  run.is_gated = !run.is_gated;
+  return run;
+}
+
+// Lists `run` under both policies, and returns its expected failures.
+ScheduleList::mapped_type& add_run(const RunId& run, ScheduleList& list) {
+  list.try_emplace(get_other_policy_run(run));
+  return list[run];
+}
 
 void read_seeds(lab::JsonReader& reader, ScheduleList& list) {
   for (const std::string_view name : kScheduleFamilyNames) {
     reader.read_array(std::string(name).c_str(), [&](lab::JsonReader& seed) {
       if (!seed.get_value().is_number_unsigned()) return seed.fail("expected a seed");
-      list.try_emplace({parse_schedule_family(name).value(), seed.get_value()});
+      add_run({parse_schedule_family(name).value(), seed.get_value()}, list);
     });
   }
 }
@@ -33,12 +45,15 @@ std::string read_string(lab::JsonReader& reader) {
 void read_expected_failure(lab::JsonReader& reader, ScheduleList& list) {
   RunId run;
   std::string promise;
-  reader.require({"family", "seed", "promise", "cause"});
+  reader.require({"family", "seed", "policy", "promise", "cause"});
+  wire::VerdictPolicy policy{};
+  reader.read_text("policy", policy, parse_verdict_policy);
+  run.is_gated = policy == wire::VERDICT_POLICY_GATED;
   reader.read_text("family", run.family, parse_schedule_family);
   reader.read_number("seed", run.seed, 0, UINT32_MAX);
   reader.read_number("timing", run.timing, 0, UINT32_MAX);
   reader.read_text("promise", promise, lab::parse_name);
-  ExpectedFailure& failure = list[run][promise];
+  ExpectedFailure& failure = add_run(run, list)[promise];
   reader.read_member("cause", [&](lab::JsonReader& cause) { failure.cause = read_string(cause); });
   reader.read_array("violations", [&](lab::JsonReader& message) {
     failure.messages.insert(read_string(message));
@@ -62,11 +77,17 @@ std::string format_schedule_list(const ScheduleList& list) {
   std::map<std::string_view, std::set<uint64_t>> seeds;
   for (const auto& [run, failures] : list) {
     const std::string_view family = kScheduleFamilyNames.at(static_cast<size_t>(run.family));
-    if (failures.empty()) seeds[family].insert(run.seed);
+    const auto other = list.find(get_other_policy_run(run));
+    if (failures.empty() && (other == list.end() || other->second.empty()))
+      seeds[family].insert(run.seed);
     for (const auto& [promise, failure] : failures) {
-      lab::Json row = {{"family", family},       {"seed", run.seed},
-                       {"timing", run.timing},   {"promise", promise},
-                       {"cause", failure.cause}, {"violations", failure.messages}};
+      lab::Json row = {{"family", family},
+                       {"seed", run.seed},
+                       {"timing", run.timing},
+                       {"policy", run.is_gated ? "gated" : "strict"},
+                       {"promise", promise},
+                       {"cause", failure.cause},
+                       {"violations", failure.messages}};
       if (run.timing == 0) row.erase("timing");
       rows.push_back("\n    " + row.dump());
     }
@@ -87,7 +108,7 @@ std::string format_schedule_list(const ScheduleList& list) {
 void record_violations(const RunId& run, const std::vector<lab::Violation>& violations,
                        ScheduleList& list) {
   if (violations.empty() && !list.contains(run)) return;
-  auto& failures = list[run];
+  auto& failures = add_run(run, list);
   for (auto& [promise, failure] : failures) failure.messages.clear();
   for (const lab::Violation& violation : violations) {
     failures[violation.promise].messages.insert(violation.message);

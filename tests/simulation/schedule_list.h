@@ -12,6 +12,7 @@ struct RunId {
   ScheduleFamily family = ScheduleFamily::kDefault;
   uint64_t seed = 0;
   uint64_t timing = 0;
+  bool is_gated = true;
 
   auto operator<=>(const RunId&) const = default;
 };
@@ -21,7 +22,8 @@ struct ExpectedFailure {
   std::set<std::string> messages;  // Of its violations, with their times and rates.
 };
 
-// Maps each listed run to its expected failures by promise, usually none.
+// Maps each listed run to its expected failures by promise, usually none. A schedule that is listed
+// has a run for each policy.
 using ScheduleList = std::map<RunId, std::map<std::string, ExpectedFailure>>;
 
 // See failed_schedules.json for the format.

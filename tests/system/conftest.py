@@ -13,9 +13,35 @@ from support.lab import Lab  # noqa: E402
 from support.loopback_alliance import LoopbackAlliance  # noqa: E402
 from support.namespaces import Namespace  # noqa: E402
 
+DIRECTORY_KEY = pytest.StashKey()
+
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "sanitizer: also runs on the ASan and TSan builds")
+    config.addinivalue_line("markers", "each_policy: runs with the gate and the strict policy")
+
+
+def pytest_generate_tests(metafunc):
+    if metafunc.definition.get_closest_marker("each_policy"):
+        metafunc.parametrize("verdict_policy", ["gated", "strict"], indirect=True)
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item, call):
+    """Deletes the files of a test that did not fail, so that runs do not fill the disk."""
+    report = (yield).get_result()
+    if "tmp_path" in (item.funcargs or {}):
+        item.stash.setdefault(DIRECTORY_KEY, item.funcargs["tmp_path"])
+    if report.failed:
+        item.stash[DIRECTORY_KEY] = None
+    if call.when == "teardown" and (directory := item.stash.get(DIRECTORY_KEY, None)):
+        shutil.rmtree(directory, ignore_errors=True)
+
+
+@pytest.fixture(autouse=True)
+def verdict_policy(request, monkeypatch):
+    """Selects the policy of every lab and alliance whose scenario names none."""
+    monkeypatch.setenv("BIFROST_VERDICT_POLICY", getattr(request, "param", "gated"))
 
 
 @pytest.fixture

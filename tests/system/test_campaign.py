@@ -8,6 +8,7 @@ import pytest
 from support.lab import BIN_DIRECTORY, REPOSITORY
 
 
+@pytest.mark.each_policy
 @pytest.mark.parametrize("seed", range(1, 5))
 def test_fault_schedule_breaks_no_promise(seed, tmp_path):
     command = [REPOSITORY / "scripts/campaign", "small", str(seed), "1", tmp_path]

@@ -43,8 +43,6 @@ routers = [{address = "127.0.0.1", source_address = "127.0.0.2"}]
 class Network(RouterAlliance):
     """`edge` is the member with the sampled links."""
 
-    manager_settings = ""  # A first day runs on the defaults.
-
     def __init__(self, create_namespace, directory, asns):
         super().__init__(create_namespace, directory, asns, [*asns, "victim", *IFINDEXES])
         self.edge = list(asns)[-1]

@@ -166,6 +166,7 @@ def test_sessions_work_with_common_router_settings(isolated_namespace, start_lab
     assert [router.count_routes() for router in routers[-2:]] == [0, 0]
 
 
+@pytest.mark.each_policy
 def test_route_spares_the_port_of_the_victims_service(
     isolated_namespace, start_lab, tmp_path_factory
 ):

@@ -14,6 +14,8 @@ from support.scenarios import (
     make_path,
 )
 
+pytestmark = pytest.mark.each_policy
+
 ALERT = {"destination": VICTIM, "vector": "tcp_syn"}
 
 

@@ -21,6 +21,8 @@ from support.ixp_network import (
 from support.lab import wait_until
 from support.scenarios import make_alert, make_chain, make_flood
 
+pytestmark = pytest.mark.each_policy
+
 
 @pytest.fixture
 def network(create_namespace, tmp_path):

@@ -25,6 +25,8 @@ from support.lab import CRASH_PATTERN, wait_until
 from support.packets import build_pcap
 from support.router_alliance import RouterAlliance
 
+pytestmark = pytest.mark.each_policy
+
 ASNS = {"a": 64512, "b": 64513, "c": 64514, "d": 64515}
 # Each link's upstream and downstream end. An interface is named after the far end.
 LINKS = [("a", "victim"), ("b", "a"), ("c", "b"), ("d", "b"), ("attacker", "c"), ("client", "d")]

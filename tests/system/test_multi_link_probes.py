@@ -75,8 +75,7 @@ class TrunkNetwork(ProbeNetwork):
 
     def reload_links(self, vlans):
         self.write_links(vlans)
-        manager_file = self.directory / "b/manager.toml"
-        manager_file.write_text('verdict_policy = "strict"\n' + manager_file.read_text())
+        self.write_verdict_policy(self.directory / "b/manager.toml")
         for stem in (*(f"probe-{name}" for name in self.probe_names), "enforcer", "manager"):
             self.reload_daemon(f"b/{stem}")
 
@@ -125,6 +124,7 @@ def list_synced_snapshot_links(data_directory):
     return set()
 
 
+@pytest.mark.each_policy
 def test_probe_with_512_links_limits_a_flood_and_keeps_its_buckets_over_a_crash(network):
     vlans = VLANS | {f"idle-{id}": id for id in range(3, 513)}
     network.add_probes("pop")
@@ -156,6 +156,7 @@ def test_probe_with_512_links_limits_a_flood_and_keeps_its_buckets_over_a_crash(
     assert all(network.outcomes["west"])
 
 
+@pytest.mark.each_policy
 def test_lag_has_one_entry_and_one_rule_and_survives_a_failed_probe(network):
     network.add_probes("first", "second")
     network.write_links(VLANS)
@@ -180,6 +181,7 @@ def test_lag_has_one_entry_and_one_rule_and_survives_a_failed_probe(network):
     assert network.get_entries()["west"]["offered_pps"] == pytest.approx(FLOOD_PPS, rel=0.25)
 
 
+@pytest.mark.each_policy
 def test_reload_during_a_flood_adds_and_removes_links_without_touching_the_others(network):
     network.add_probes("pop")
     network.write_links({"east": 1, "old": 3})

@@ -29,6 +29,8 @@ from support.reflections import (
 )
 from support.scenarios import VICTIM, VICTIM_ASN, find_link_end, make_alert
 
+pytestmark = pytest.mark.each_policy
+
 LabFactory = Callable[[dict[str, Any]], Lab]
 
 

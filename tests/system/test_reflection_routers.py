@@ -25,6 +25,8 @@ from support.namespaces import Namespace
 from support.packets import build_pcap
 from support.router_alliance import RouterAlliance
 
+pytestmark = pytest.mark.each_policy
+
 ASNS = {"a": 64512, "b": 64513, "c": 64514}
 LINKS = [("a", "victim"), ("b", "reflector"), ("c", "spoofer"), ("a", "b"), ("b", "c")]
 # The next hop toward the victim (link 0) and toward the reflectors (link 1).

@@ -19,6 +19,8 @@ from support.reflector_network import (
 )
 from support.scenarios import VICTIM_ASN, make_alert, make_chain, make_flood
 
+pytestmark = pytest.mark.each_policy
+
 
 @pytest.fixture
 def network(create_namespace, tmp_path):

@@ -10,6 +10,8 @@ from support.ixp_network import FLOOD_PPS
 from support.lab import wait_until
 from support.reflector_network import RESTART_TIME_S, TOLERANCE_S, ReflectorNetwork
 
+pytestmark = pytest.mark.each_policy
+
 
 @pytest.fixture
 def network(create_namespace, tmp_path):

@@ -13,6 +13,8 @@ from support.lab import run_program
 from support.packets import build_pcap, build_syn_frame
 from support.scenarios import VICTIM, VICTIM_ASN, make_chain
 
+pytestmark = pytest.mark.each_policy
+
 ALERT = {"destination": VICTIM, "vector": "tcp_syn"}
 
 

@@ -10,6 +10,8 @@ import pytest
 from support.lab import BIN_DIRECTORY, REPOSITORY, wait_until
 from support.probe_network import ProbeNetwork
 
+pytestmark = pytest.mark.each_policy
+
 FLOOD_PPS = {"east": 3000, "west": 1000}
 PROBE_UNIT_FILE = REPOSITORY / "packaging/systemd/bifrost-probe-xdp@.service.in"
 

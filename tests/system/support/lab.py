@@ -18,10 +18,22 @@ CRASH_SIGNALS = {signal.SIGABRT, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, si
 CRASH_PATTERN = re.compile(r"(ERROR|WARNING): \w+Sanitizer|: runtime error: |terminate called")
 
 
+def get_verdict_policy():
+    """Returns the policy of this test's managers; see the `verdict_policy` fixture."""
+    return os.environ.get("BIFROST_VERDICT_POLICY", "gated")
+
+
 def run_program(name, *arguments, timeout_s=600, **options):
     """Runs bifrost, bifrost-lab or bifrost-bench and returns the CompletedProcess."""
     command = [str(BIN_DIRECTORY / name), *map(str, arguments)]
     return subprocess.run(command, capture_output=True, text=True, timeout=timeout_s, **options)
+
+
+def add_log_tails(message):
+    """Appends the last lines of each log file that `message` refers to."""
+    paths = map(Path, re.findall(r"see (/\S+\.log)", message))
+    tails = (path.read_text(errors="replace")[-600:] for path in paths if path.exists())
+    return "\n".join([message, *tails])
 
 
 def wait_until(condition, timeout_s=60, description="the condition"):
@@ -142,11 +154,13 @@ class Lab:
         self.scenario_file = directory / "scenario.json"
         self._nodes = {}
         directory.mkdir(parents=True)
-        self.scenario_file.write_text(json.dumps(scenario))
+        self.scenario_file.write_text(
+            json.dumps({"verdict_policy": get_verdict_policy(), **scenario})
+        )
 
     def start(self, *arguments):
         result = self._run_command("up", self.scenario_file, "--owner-pid", os.getpid(), *arguments)
-        assert result.returncode == 0, result.stderr
+        assert result.returncode == 0, add_log_tails(result.stderr)
         return self
 
     def run(self):

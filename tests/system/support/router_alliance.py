@@ -1,14 +1,12 @@
 """Members on Linux routers with live probes and nftables, each in its own namespace."""
 
-from support.lab import BIN_DIRECTORY, Manager, run_program
+from support.lab import BIN_DIRECTORY, Manager, get_verdict_policy, run_program
 
 API_URL = "http://127.0.0.1:7480"
 
 
 class RouterAlliance:
     """`asns` maps the members' names to their ASNs. `names` are those of all namespaces."""
-
-    manager_settings = 'verdict_policy = "strict"\n'
 
     def __init__(self, create_namespace, directory, asns, names):
         self.directory = directory
@@ -20,6 +18,11 @@ class RouterAlliance:
             for scope in ("all", "default"):
                 namespace.run(f"sysctl net.ipv4.conf.{scope}.rp_filter=0")
                 namespace.run(f"sysctl net.ipv6.conf.{scope}.accept_dad=0")
+
+    @staticmethod
+    def write_verdict_policy(manager_file):
+        if get_verdict_policy() == "strict":
+            manager_file.write_text('verdict_policy = "strict"\n' + manager_file.read_text())
 
     def initialize_members(self, switch, victim_prefix):
         """Member a protects `victim_prefix`. The managers talk through a bridge in `switch`."""
@@ -42,7 +45,7 @@ class RouterAlliance:
         for name in self.asns:
             self.run_command(f"roster install roster.toml --trust alliance.toml -d {name}")
             manager_file = self.directory / name / "manager.toml"
-            manager_file.write_text(self.manager_settings + manager_file.read_text())
+            self.write_verdict_policy(manager_file)
             for role in ("probe", "enforcer", "manager"):
                 for config in (self.directory / name).glob(f"{role}*.toml"):
                     command = [BIN_DIRECTORY / "bifrost", role, "--config", config]

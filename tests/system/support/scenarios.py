@@ -3,7 +3,7 @@
 import json
 import string
 
-from support.lab import run_program
+from support.lab import get_verdict_policy, run_program
 
 VICTIM_ASN = 64512
 VICTIM = "198.18.0.1/32"
@@ -60,6 +60,6 @@ def find_link_end(scenario, asn, link):
 def generate_scenario(**options):
     """Returns the output of `bifrost-lab generate`; duration_s=20 means --duration-s=20."""
     arguments = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
-    result = run_program("bifrost-lab", "generate", *arguments)
+    result = run_program("bifrost-lab", "generate", f"--{get_verdict_policy()}", *arguments)
     assert result.returncode == 0, result.stderr
     return json.loads(result.stdout)

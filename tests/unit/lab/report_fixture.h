@@ -134,7 +134,7 @@ class ReportTest : public testing::Test {
     return promises;
   }
 
-  Json scenario_ = Json::parse(R"({"duration_s": 40,
+  Json scenario_ = Json::parse(R"({"duration_s": 40, "verdict_policy": "strict",
     "networks": [{"asn": 64512, "prefixes": ["198.18.0.0/22"]}, {"asn": 64513}],
     "links": [{"id": "a-b", "ends": [{"asn": 64512}, {"asn": 64513, "probe": false}]},
               {"id": "a-victim", "ends": [{"asn": 64512}]}, {"id": "a-edge", "ends": [{"asn": 64512}]},

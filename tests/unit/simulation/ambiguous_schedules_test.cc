@@ -22,7 +22,7 @@ class AmbiguousScheduleTest : public testing::Test {
 
   lab::Report play_scenario() const { return check_schedule(scenario_).value().report; }
 
-  Json scenario_ = Json::parse(R"({"duration_s": 45, "warm_up_s": 15,
+  Json scenario_ = Json::parse(R"({"duration_s": 45, "warm_up_s": 15, "verdict_policy": "strict",
     "networks": [{"asn": 64512, "prefixes": ["198.18.0.0/22"]}],
     "links": [{"id": "victim", "kind": "customer", "ends": [{"asn": 64512}]},
               {"id": "probed", "ends": [{"asn": 64512}]},

@@ -6,6 +6,7 @@
 #include "lab/report/ground_truth.h"
 #include "tests/simulation/schedule_check.h"
 #include "tests/simulation/simulation.h"
+#include "tests/unit/simulation/policies.h"
 
 namespace bifrost::simulation {
 namespace {
@@ -85,7 +86,11 @@ struct MutantCase {
   int relevant_count = 0;
 };
 
-TEST(MutantsTest, EachFailsEveryScheduleInWhichItMatters) {
+class PolicyMutantsTest : public testing::TestWithParam<const char*> {};
+
+INSTANTIATE_TEST_SUITE_P(Policies, PolicyMutantsTest, testing::ValuesIn(kVerdictPolicyNames));
+
+TEST_P(PolicyMutantsTest, EachFailsEveryScheduleInWhichItMatters) {
   spdlog::set_level(spdlog::level::off);
   std::vector<MutantCase> cases = {
       {Mutant::kInstallsNothing, has_useful_rule, {"deadline"}},
@@ -96,6 +101,7 @@ TEST(MutantsTest, EachFailsEveryScheduleInWhichItMatters) {
     for (uint64_t seed = 1; seed <= 12; ++seed) {
       lab::Json document = generate_schedule(seed, parse_schedule_family(family).value());
       document.erase("faults");
+      document["verdict_policy"] = GetParam();
       const lab::Scenario scenario = lab::parse_scenario(document).value();
       const std::vector<lab::Json> history = run_simulation(scenario);
       const GroundTruth truth(scenario, history);

@@ -4,17 +4,11 @@
 #include <spdlog/spdlog.h>
 
 #include "lab/scenario/json_reader.h"
-#include "tests/simulation/schedule_check.h"
 #include "tests/simulation/world.h"
+#include "tests/unit/simulation/policies.h"
 
 namespace bifrost::simulation {
 namespace {
-
-void expect_no_violation(const lab::Json& document) {
-  spdlog::set_level(spdlog::level::off);
-  const lab::Report report = check_schedule(document).value().report;
-  for (const lab::Violation& violation : report.violations) ADD_FAILURE() << violation.message;
-}
 
 TEST(SimulationTest, SameSeedGivesSameHistory) {
   spdlog::set_level(spdlog::level::off);
@@ -42,7 +36,7 @@ TEST(SimulationTest, ScenarioFilesBreakNoPromise) {
     SCOPED_TRACE(file.path());
     lab::Json document = lab::load_json(file.path()).value();
     document["seed"] = 1;
-    expect_no_violation(document);
+    expect_no_violation_under_each_policy(document);
   }
 }
 
@@ -75,7 +69,7 @@ TEST(SimulationTest, FrozenVictimProbeDelaysOnlyTheFirstSurvey) {
                "paths": [{"links": ["edge", "victim"]}]}],
     "alerts": [{"at_s": 3, "asn": 1, "destination": "198.18.0.1", "vector": "tcp_syn"}],
     "faults": [{"at_s": 2.9, "action": "pause", "target": "probe:victim@1"}]})");
-  expect_no_violation(document);
+  expect_no_violation_under_each_policy(document);
 }
 
 }  // namespace
