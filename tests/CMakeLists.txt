@@ -12,6 +12,9 @@ set(dataplane_shard_count 3)
 set(probe_shard_count 3)
 set(rpc_shard_count 3)
 
+# These use real timers, sockets or kernel clocks, so scripts/test gives them CPUs of their own.
+set(real_time_modules app capture dataplane http publication rpc)
+
 # unit/<module>/*.cc builds into <module>_test, which links bifrost_<module>.
 file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
 foreach(module ${modules})
@@ -31,6 +34,9 @@ foreach(module ${modules})
     set_property(TEST ${module}/${shard} PROPERTY ENVIRONMENT GTEST_SHARD_INDEX=${shard}
                                                   GTEST_TOTAL_SHARDS=${${module}_shard_count})
     set_property(TEST ${module}/${shard} PROPERTY COST ${${module}_shard_count})
+    if(module IN_LIST real_time_modules)
+      set_property(TEST ${module}/${shard} PROPERTY LABELS real-time)
+    endif()
   endforeach()
 endforeach()
 target_link_libraries(http_test PRIVATE bifrost_rpc)
