@@ -39,7 +39,34 @@ lab::Json generate_reflection_schedule(uint64_t seed) {
   return lab::generate_scenario(options).value();
 }
 
+// The capacities are multiples of the victim's legitimate traffic, and some exceed its floods.
+lab::Json generate_capacity_schedule(uint64_t seed) {
+  Random random(Random{~seed}());
+  lab::Json scenario = generate_mixed_schedule(
+      seed, random.draw_chance(0.5) ? ScheduleFamily::kClients : ScheduleFamily::kFloods);
+  const lab::Json& alert = scenario["alerts"][0];
+  double normal_pps = 0;
+  for (const lab::Json& flow : scenario["flows"]) {
+    if (!flow["attack"]) normal_pps += flow["pps"].get<double>();
+  }
+  const double capacity_pps = std::ceil((normal_pps + 10) * random.draw_choice({2, 4, 10, 100}));
+  lab::Json settings = {{"prefix", alert["destination"]}};
+  if (random.draw_chance(0.8)) settings["capacity_pps"] = capacity_pps;
+  if (random.draw_chance(0.8))
+    settings["capacity_bps"] = capacity_pps * 8 * random.draw_choice({200, 1500});
+  for (lab::Json& network : scenario["networks"]) {
+    if (network["asn"] == alert["asn"]) network["prefix_settings"].push_back(settings);
+  }
+  return scenario;
+}
+
 lab::Json generate_short_schedule(uint64_t seed, ScheduleFamily family) {
+  if (family == ScheduleFamily::kCapacities) return generate_capacity_schedule(seed);
+  if (family == ScheduleFamily::kFaultlessReflections) {
+    lab::Json scenario = generate_reflection_schedule(seed);
+    scenario["faults"].clear();
+    return scenario;
+  }
   if (family == ScheduleFamily::kReflections) return generate_reflection_schedule(seed);
   if (family >= ScheduleFamily::kClients) return generate_mixed_schedule(seed, family);
   if (family == ScheduleFamily::kEarly) return generate_early_schedule(seed);

@@ -23,13 +23,17 @@ enum class ScheduleFamily {
   kLong,
   kOverrides,
   kReflections,  // Not a mixed schedule: reflection attacks under the default family's faults.
+  kFaultlessReflections,
+  kCapacities,  // Like kClients or kFloods, and the victim declares capacities.
 };
 
 // Indexed by ScheduleFamily.
-inline constexpr std::array<std::string_view, 15> kScheduleFamilyNames = {
-    "default",  "focused",  "early",  "varied",     "irregular",
-    "restart",  "clients",  "floods", "visibility", "backlog",
-    "operator", "degraded", "long",   "overrides",  "reflections"};
+inline constexpr std::array<std::string_view, 17> kScheduleFamilyNames = {
+    "default",    "focused",   "early",       "varied",
+    "irregular",  "restart",   "clients",     "floods",
+    "visibility", "backlog",   "operator",    "degraded",
+    "long",       "overrides", "reflections", "faultless-reflections",
+    "capacities"};
 
 Result<ScheduleFamily> parse_schedule_family(std::string_view text);
 
