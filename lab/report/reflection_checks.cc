@@ -2,6 +2,8 @@
 #include <algorithm>
 
 #include "lab/report/checks.h"
+#include "lab/report/distinctions.h"
+#include "lab/report/overrides.h"
 #include "lab/report/promised_values.h"
 
 namespace bifrost::lab {
@@ -144,16 +146,100 @@ ReflectionReport measure_reflection(const GroundTruth& truth, const AlertSpec& a
   return result;
 }
 
-// Returns the time by which every entry of the requests must have been named.
+bool has_one_owner(const Scenario& scenario, const FlowSpec& requests) {
+  return std::ranges::count_if(scenario.networks, [&](const NetworkSpec& network) {
+           return may_protect(network, requests.source_prefixes.front());
+         }) == 1;
+}
+
+// Returns the time by which every entry of the requests must have been named, even if its replies
+// are not due.
 double find_request_naming_deadline(const Scenario& scenario, const AlertSpec& alert,
                                     const FlowSpec& flow) {
   double deadline_s = std::max(flow.start_s, alert.at_s) + scenario.name_deadline_s;
   for (const FaultSpec& fault : scenario.faults)
     deadline_s = std::max(deadline_s, fault.until_s.value_or(kNever) + kSearchAfterFaultSeconds);
-  const auto is_owner = [&](const NetworkSpec& network) {
-    return may_protect(network, flow.source_prefixes.front());
+  return has_one_owner(scenario, flow) ? deadline_s : kNever;
+}
+
+// Returns the times at which the victim can show that the replies to `requests` are a flood.
+TimeSet find_reply_times(const GroundTruth& truth, const OpenIncident& incident,
+                         const FlowSpec& requests) {
+  const Scenario& scenario = truth.get_scenario();
+  const FaultTimeline& faults = truth.get_outages();
+  const Asn victim = incident.alert.asn;
+  TimeSet times;
+  for (const FloodEntry& entry : list_flood_entries(truth, incident)) {
+    if (!entry.side || entry.is_ambiguous ||
+        entry.floods[0].stream->flow != &scenario.flows[requests.reflection->reply_flow_index])
+      continue;
+    TimeSet entry_times = find_due_times(truth, incident, entry).due;
+    for (const NodeId& probe : entry.required_probes)
+      entry_times &= faults.get_uptime(probe) & faults.find_route_times(victim, probe.asn);
+    for (const StreamPart& part : entry.floods) {
+      for (const NodeId& probe : list_probes(scenario, *part.stream, victim))
+        entry_times &= faults.get_uptime(probe);
+    }
+    times += entry_times;
+  }
+  return times & incident.driven_times & make_time_set(incident.sent_s, incident.end_s);
+}
+
+// Returns the times at which every probe of `asn` is up and records.
+TimeSet find_coverage_times(const GroundTruth& truth, Asn asn) {
+  const Scenario& scenario = truth.get_scenario();
+  TimeSet times = make_time_set();
+  for (const LinkSpec& link : scenario.links) {
+    if (link.find_end(asn) == nullptr) continue;
+    if (!scenario.has_probe(asn, link.id)) return {};
+    const NodeId probe{asn, Role::kProbe, link.id};
+    times &= truth.get_outages().get_uptime(probe) -
+             truth.get_faults().get_fault_times(probe, FaultEffect::kNotRecording);
+  }
+  return times;
+}
+
+// True if the ground truth gives a rule on `side` one of the risks of docs/reflection.md, other
+// than those of the victim's probes.
+bool may_need_approval(const GroundTruth& truth, const AlertSpec& alert, const LinkSide& side) {
+  const Scenario& scenario = truth.get_scenario();
+  return side.asn == alert.asn || side.direction != "in" ||
+         !scenario.get_network(alert.asn).prefix_settings.empty() ||
+         may_refuse_limit(scenario.get_network(side.asn), alert.destination) ||
+         !find_override_times(truth, side, alert.destination, {"lifted"}).empty() ||
+         std::ranges::any_of(truth.get_traffic().get_streams(), [&](const Stream& stream) {
+           return !stream.flow->is_attack && is_alerted_source(alert, *stream.flow) &&
+                  std::ranges::count(stream.sides, side) > 0;
+         });
+}
+
+// L4 for the entry of `requests`, while the nodes that its name or rule needs are up.
+void check_request_deadlines(const GroundTruth& truth, const AlertSpec& alert,
+                             const Stream& requests, const TimeSet& reply_times, Report& report) {
+  const Scenario& scenario = truth.get_scenario();
+  const FaultTimeline& faults = truth.get_outages();
+  const std::optional<LinkSide> side = find_entry_side(scenario, requests.path->hops.front());
+  if (!side) return;
+  const auto check_deadline = [&](const TimeSet& times, double done_s, double deadline_s,
+                                  const char* verb) {
+    if (const auto start_s = find_window(times - make_time_set(done_s), deadline_s)) {
+      add_violation(report, "deadline", "{} on {} was due from {:.2f} s, but not {} within {} s",
+                    requests.flow->id, format_link_side(*side), *start_s, verb, deadline_s);
+    }
   };
-  return std::ranges::count_if(scenario.networks, is_owner) == 1 ? deadline_s : kNever;
+  TimeSet times = reply_times & requests.active_times & faults.get_uptime(side->get_probe()) &
+                  faults.find_route_times(alert.asn, side->asn);
+  times -= truth.get_faults().get_fault_times(side->get_probe(), FaultEffect::kNotRecording);
+  if (side->direction != "in") times &= find_coverage_times(truth, side->asn);
+  for (const Hop& hop : requests.path->hops) times &= faults.get_router_uptime(hop.asn);
+  const double limited_s = find_request_limit_time(truth, requests, *side);
+  check_deadline(times,
+                 std::min(limited_s, find_request_naming_time(truth, alert, *requests.flow, *side)),
+                 scenario.name_deadline_s, "named");
+  if (may_need_approval(truth, alert, *side)) return;
+  times &= faults.find_order_times(alert.asn, side->asn) & find_coverage_times(truth, alert.asn);
+  check_deadline(times - truth.find_full_table_times(side->asn), limited_s,
+                 scenario.limit_deadline_s, "limited");
 }
 
 }  // namespace
@@ -173,6 +259,15 @@ void check_reflections(const GroundTruth& truth, Report& report) {
         deadline_s < std::min({flow.stop_s, scenario.duration_s, alert->close_s.value_or(kNever)}))
       add_violation(report, "deadline", "an entry of {} was not named by {:.1f} s", flow.id,
                     deadline_s);
+    const Json* acknowledgment = truth.find_acknowledgment("alert", *alert);
+    if (acknowledgment != nullptr && has_one_owner(scenario, flow)) {
+      const TimeSet reply_times =
+          find_reply_times(truth, OpenIncident(truth, *alert, *acknowledgment), flow);
+      for (const Stream& stream : truth.get_traffic().get_streams()) {
+        if (stream.flow == &flow)
+          check_request_deadlines(truth, *alert, stream, reply_times, report);
+      }
+    }
     if (result.queries.get_fraction() >= kMaxOwnQueryLoss) {
       add_violation(report, "own_queries",
                     "rules dropped {:.0f} of the {:.0f} queries of {} to port {}",

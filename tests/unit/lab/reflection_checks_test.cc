@@ -52,6 +52,36 @@ TEST_F(ReflectionChecksTest, ReportsEntryThatIsNotNamed) {
   EXPECT_THAT(list_broken_promises(), testing::ElementsAre("deadline"));
 }
 
+// The alert covers the replies, which have a rule.
+class RequestDeadlineTest : public ReflectionChecksTest {
+ protected:
+  RequestDeadlineTest() {
+    scenario_["duration_s"] = 60;
+    scenario_["alerts"][0]["vector"] = "udp";
+    events_.erase("requests");
+  }
+
+  bool has_missed_deadline(const char* verb) const {
+    return std::ranges::any_of(create_report().violations, [&](const Violation& violation) {
+      return violation.message.find("link b-edge (in) was due") != std::string::npos &&
+             violation.message.find(verb) != std::string::npos;
+    });
+  }
+};
+
+TEST_F(RequestDeadlineTest, FaultOfANodeThatTheRuleDoesNotNeedExcusesNoDeadline) {
+  add_fault("kill", "manager:64513/0", 10, 100);
+  EXPECT_TRUE(has_missed_deadline("not limited within 30 s"));
+  EXPECT_FALSE(has_missed_deadline("not named"));
+  events_["incident"]["body"].erase("reflections");
+  EXPECT_TRUE(has_missed_deadline("not named within 10 s"));
+}
+
+TEST_F(RequestDeadlineTest, DeadlineDoesNotRunWhileTheEnforcerIsDown) {
+  add_fault("kill", "enforcer:64513", 20, 40);
+  EXPECT_FALSE(has_missed_deadline("not limited"));
+}
+
 TEST_F(ReflectionChecksTest, ReportsRuleForAnotherSource) {
   events_["requests"]["pattern"]["sources"][0] = "198.19.0.1/32";
   EXPECT_THAT(list_broken_promises(), testing::ElementsAre("authority"));
