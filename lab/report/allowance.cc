@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "lab/report/capacities.h"
 #include "lab/report/distinctions.h"
 
 namespace bifrost::lab {
@@ -76,6 +77,8 @@ Allowance::Allowance(const GroundTruth& truth, const OpenIncident& incident,
     const Prefix& destination = entry.floods[0].get_flow().destination;
     capacity_pps_ = std::ldexp(scenario.victim_answer_pps,
                                destination.address.get_bit_count() - destination.length);
+    const DeclaredCapacities capacities(truth, incident.alert.asn, incident.filter.destination);
+    capacity_pps_ = std::max(capacity_pps_, capacities.compute_max_pps(entry.floods));
   }
   // A share is estimated from samples.
   max_share_ = std::min(1.0, 2 * find_max_share(truth, incident, entry) + 0.05);

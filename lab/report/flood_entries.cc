@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "lab/report/capacities.h"
 #include "lab/report/distinctions.h"
 #include "lab/report/stored_change.h"
 
@@ -144,14 +145,14 @@ class DueTimeFinder {
     const Prefix& destination = incident_.filter.destination;
     TrafficFilter filter = entry_.filter;
     filter.destination = destination;
-    const Selection packets = traffic.select_packets(filter);
-    load_counts_ = sum_series(packets, &Stream::scheduled);
+    load_parts_ = traffic.select_packets(filter);
+    load_counts_ = sum_series(load_parts_, &Stream::scheduled);
     const Selection clients =
         select_legitimate(traffic.select_packets({destination, filter.vector}));
     client_counts_ = sum_series(clients, &Stream::scheduled);
     vector_peak_pps_ = find_legitimate_peak(clients);
     total_peak_pps_ = find_legitimate_peak(traffic.select_packets({destination}));
-    const Selection floods = select_floods(packets);
+    const Selection floods = select_floods(load_parts_);
     const auto is_floodless = [&](const StreamPart& client) {
       return std::ranges::none_of(floods, [&](const StreamPart& flood) {
         return std::ranges::count(flood.stream->sides, client.stream->sides[0]) > 0;
@@ -168,10 +169,15 @@ class DueTimeFinder {
   }
 
   bool exceeds_budget(double peak_pps, int second, bool may_be_crowd = false) const {
-    return !scenario_.is_gated ||
-           vector_fraction_ * load_counts_.get_count(second - 1) >=
-               (may_be_crowd ? kFloodPeakFactor : kAboveBudgetFactor) * peak_pps +
-                   kAboveBudgetMarginPps;
+    if (!scenario_.is_gated) return true;
+    if (capacities_.has_any()) {
+      return vector_fraction_ *
+                 capacities_.find_min_utilization(load_parts_, vector_peak_pps_, second - 1) >=
+             kAboveCapacityFactor;
+    }
+    return vector_fraction_ * load_counts_.get_count(second - 1) >=
+           (may_be_crowd ? kFloodPeakFactor : kAboveBudgetFactor) * peak_pps +
+               kAboveBudgetMarginPps;
   }
 
   bool has_share(double from_s, double to_s) const {
@@ -335,9 +341,11 @@ class DueTimeFinder {
   CountSeries remaining_counts_;  // The destination's traffic without such floods.
   // For the gate: the destination's traffic of the entry's vector, its legitimate part, and the
   // part of that on floodless links.
+  Selection load_parts_;
   CountSeries load_counts_;
   CountSeries client_counts_;
   CountSeries floodless_counts_;
+  const DeclaredCapacities capacities_{truth_, incident_.alert.asn, incident_.filter.destination};
   double vector_peak_pps_ = 0;
   double total_peak_pps_ = 0;  // Of all vectors.
 };

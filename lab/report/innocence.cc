@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "lab/report/capacities.h"
 #include "lab/report/distinctions.h"
 
 namespace bifrost::lab {
@@ -53,7 +54,8 @@ class ProtectionFinder {
       return nullptr;
     }
     if (is_within_peak()) return "its rate was within its earlier peak";
-    if (is_outside_signatures()) return "every flood had a header value that it lacks";
+    if (is_outside_signatures() && !(scenario_.is_gated && may_clients_reach_a_capacity()))
+      return "every flood had a header value that it lacks";
     return nullptr;
   }
 
@@ -97,6 +99,14 @@ class ProtectionFinder {
     return find_recent_peak(parts_) <= peak_pps + 1;
   }
 
+  bool may_clients_reach_a_capacity() const {
+    return std::ranges::any_of(victims_, [&](Asn victim) {
+      return DeclaredCapacities(truth_, victim, filter_.destination)
+                 .find_max_utilization(time_s_ - kFloodlessSeconds, time_s_,
+                                       /*includes_floods=*/false) >= kWithinCapacityFactor;
+    });
+  }
+
   // The budget is also one in bits, so larger packets than the earlier ones count for more.
   bool is_within_budget() const {
     const TrafficTruth& traffic = truth_.get_traffic();
@@ -112,6 +122,11 @@ class ProtectionFinder {
                                         is_observed(*part.stream, start_s);
                                }) &&
            std::ranges::all_of(victims_, [&](Asn victim) {
+             const DeclaredCapacities capacities(truth_, victim, filter_.destination);
+             if (capacities.find_max_utilization(time_s_ - kFloodlessSeconds, time_s_) >=
+                 kWithinCapacityFactor)
+               return false;
+             if (capacities.has_both()) return true;
              const auto probes = list_probes(scenario_, *active_parts_[0].stream, victim);
              const double end_s = find_history_end(truth_, filter_.destination);
              return has_history(truth_, probes.back(), end_s, time_s_) &&

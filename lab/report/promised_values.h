@@ -45,6 +45,9 @@ inline constexpr double kMinPeakPps = 5;
 inline constexpr double kWithinBudgetFactor = 1.5;
 inline constexpr double kAboveBudgetFactor = 2.5;
 inline constexpr double kAboveBudgetMarginPps = 50;
+// The same for the multiples of a declared capacity.
+inline constexpr double kWithinCapacityFactor = 0.75;
+inline constexpr double kAboveCapacityFactor = 1.25;
 
 inline constexpr double kDefaultToleratedShare = 0.005;
 inline constexpr double kMaxClientLoss = 0.05;

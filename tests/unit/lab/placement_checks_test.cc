@@ -93,6 +93,22 @@ TEST_F(InnocenceTest, GateProtectsANewServiceWithinTheBudget) {
   EXPECT_FALSE(is_protected());
 }
 
+TEST_F(InnocenceTest, GateProtectsANewServiceWithinBothDeclaredCapacities) {
+  scenario_["verdict_policy"] = "gated";
+  scenario_["flows"][1]["vector"] = events_["innocent"]["vector"] = "udp";
+  scenario_["alerts"][0].erase("vector");
+  add_crowd(5000, 6).update({{"vector", "udp"}, {"destination_port", 3478}});
+  EXPECT_FALSE(is_protected());
+  Json& settings = scenario_["networks"][0]["prefix_settings"][0];
+  settings = {{"prefix", "198.18.0.0/24"}, {"capacity_pps", 100'000}};
+  EXPECT_FALSE(is_protected());
+  settings["capacity_bps"] = 1e10;
+  EXPECT_TRUE(is_protected());
+  add_flow(30'000, {"a-edge", "a-victim"})
+      .update({{"destination", "198.18.0.2"}, {"vector", "udp"}});
+  EXPECT_FALSE(is_protected());
+}
+
 TEST_F(InnocenceTest, TrafficWithANewHeaderValueOrFailingHandshakesIsInTheBand) {
   scenario_["flows"][0]["source_port"] = 7;
   scenario_["flows"][1].update({{"handshakes", false}, {"source_prefixes", {"45.12.0.0/19"}}});

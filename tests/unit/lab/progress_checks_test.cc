@@ -76,6 +76,21 @@ TEST_F(ProgressTest, GateNeedsFailedHandshakesOrAnExceededBudget) {
   EXPECT_TRUE(is_due());
 }
 
+TEST_F(ProgressTest, DeclaredCapacityReplacesTheBudget) {
+  scenario_.update({{"verdict_policy", "gated"}, {"handshakes", false}});
+  get_flood().update({{"pps", 1500}, {"source_port", 7}});
+  add_flow(1000, {"a-edge", "a-victim"});
+  EXPECT_FALSE(is_due());
+  Json& settings = scenario_["networks"][0]["prefix_settings"][0];
+  settings = {{"prefix", "198.18.0.0/24"}, {"capacity_pps", 1900}};
+  EXPECT_TRUE(is_due());
+  get_flood()["pps"] = 10'000;
+  settings["capacity_pps"] = 10'000;
+  EXPECT_FALSE(is_due());
+  settings["capacity_bps"] = 1e6;
+  EXPECT_TRUE(is_due());
+}
+
 TEST_F(ProgressTest, RateDoesNotCountWhereOnlyTheClientsAnswersAreVisible) {
   get_flood()["handshakes"] = false;
   add_flow(100, {"a-edge", "a-victim"});
