@@ -24,14 +24,22 @@ bool RegisterMap::is_new(const wire::Register& entry) const {
   return current == registers_.end() || supersedes(entry, current->second);
 }
 
+bool RegisterMap::has_other_signature(const wire::Register& entry) const {
+  const auto current = registers_.find(entry.key());
+  return current != registers_.end() && entry.signature() != current->second.signature() &&
+         !supersedes(entry, current->second) && !supersedes(current->second, entry);
+}
+
 void RegisterMap::set_register(wire::Register entry, uint64_t source_id) {
   erase_register(entry.key());
   const auto& [key, stored] = *registers_.emplace(std::string(entry.key()), std::move(entry)).first;
   const Change change{&stored, source_id, hash_register_bytes(key) % kRegisterBucketCount,
-                      hash_register_bytes(serialize_register_content(stored))};
+                      hash_register_bytes(serialize_register_content(stored)),
+                      hash_register_bytes(stored.signature())};
   changes_[++change_number_] = change;
   change_numbers_[key] = change_number_;
   digests_[change.bucket_index] ^= change.digest;
+  signature_digests_[change.bucket_index] ^= change.signature_digest;
   if (!stored.has_value()) tombstones_.emplace(get_version(stored), key);
   if (tombstones_.size() > max_tombstone_count_) {
     erase_register(evicted_keys_.emplace_back(tombstones_.begin()->second));
@@ -48,6 +56,7 @@ void RegisterMap::erase_register(const std::string& key) {
   if (!number) return;
   const Change change = changes_.extract(number.mapped()).mapped();
   digests_[change.bucket_index] ^= change.digest;
+  signature_digests_[change.bucket_index] ^= change.signature_digest;
   tombstones_.erase({get_version(*change.entry), key});
   registers_.erase(key);
 }

@@ -28,6 +28,7 @@ class RegisterMap {
     uint64_t source_id = 0;  // The connection that delivered it; 0 for none.
     size_t bucket_index = 0;
     uint64_t digest = 0;
+    uint64_t signature_digest = 0;
   };
 
   explicit RegisterMap(size_t max_tombstone_count = kMaxTombstoneCount)
@@ -35,7 +36,9 @@ class RegisterMap {
 
   // True if `entry` supersedes the register with its key, or there is none.
   bool is_new(const wire::Register& entry) const;
-  // Requires is_new(entry). Evicts the tombstone with the lowest version if there are too many.
+  // True if `entry` differs from the register with its key only in the signature.
+  bool has_other_signature(const wire::Register& entry) const;
+  // Requires one of the above. Evicts the tombstone with the lowest version if there are too many.
   void set_register(wire::Register entry, uint64_t source_id);
   std::vector<std::string> take_evicted_keys() { return std::exchange(evicted_keys_, {}); }
 
@@ -45,6 +48,7 @@ class RegisterMap {
   const Change* find_change(std::string_view key) const;
   uint64_t get_change_number() const { return change_number_; }
   const BucketDigests& get_digests() const { return digests_; }
+  const BucketDigests& get_signature_digests() const { return signature_digests_; }
 
  private:
   void erase_register(const std::string& key);
@@ -56,6 +60,7 @@ class RegisterMap {
   std::set<std::pair<Version, std::string>> tombstones_;
   std::vector<std::string> evicted_keys_;
   BucketDigests digests_{};
+  BucketDigests signature_digests_{};
   uint64_t change_number_ = 0;
 };
 

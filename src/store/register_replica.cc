@@ -5,6 +5,7 @@
 
 #include "common/fault_counter.h"
 #include "common/protocol_limits.h"
+#include "common/recent_warnings.h"
 #include "common/text.h"
 
 namespace bifrost {
@@ -76,7 +77,8 @@ bool RegisterReplica::has_quorum() const {
            const auto entry = connections_.find(voter);
            const auto status = transport_.get_peer_status(voter);
            return entry != connections_.end() && entry->second.is_peer_caught_up &&
-                  !entry->second.has_peer_write_error && status && status->is_responsive;
+                  entry->second.rejected.is_empty() && !entry->second.has_peer_write_error &&
+                  status && status->is_responsive;
          }) >= get_majority(voters.size());
 }
 
@@ -211,7 +213,7 @@ std::vector<std::string> RegisterReplica::list_read_nodes(const NodeId& peer) co
   for (const NodeId& voter : list_voters()) {
     const auto entry = connections_.find(voter);
     if (voter == transport_.get_local_node() ||
-        (voter != peer && entry != connections_.end() &&
+        (voter != peer && entry != connections_.end() && entry->second.rejected.is_empty() &&
          entry->second.peer_read_number >= receiver.first_number)) {
       names.push_back(to_string(voter));
     }
@@ -233,7 +235,8 @@ void RegisterReplica::handle_connection_change(const NodeId& peer, bool is_conne
   nodes_without_registers_.erase(peer);
   connections_[peer] = {.first_number = ++message_number_,
                         .initial_change_number = map_.get_change_number(),
-                        .initial_digests = map_.get_digests()};
+                        .initial_digests = map_.get_digests(),
+                        .initial_signature_digests = map_.get_signature_digests()};
   // The new peer may have to read the other nodes through this one.
   for (auto& [node, connection] : connections_) connection.needs_reply |= is_manager();
 }
@@ -245,6 +248,10 @@ void RegisterReplica::handle_sync(const NodeId& sender, wire::RegisterSync& mess
   if (message.bucket_digests_size() == kRegisterBucketCount) {
     connection.peer_digests.assign(message.bucket_digests().begin(),
                                    message.bucket_digests().end());
+  }
+  if (message.signature_digests_size() == kRegisterBucketCount) {
+    connection.peer_signature_digests.assign(message.signature_digests().begin(),
+                                             message.signature_digests().end());
   }
   const std::vector<std::string> changed_keys = merge_registers(sender, message);
   connection.received_number = message.message_number();
@@ -258,9 +265,8 @@ void RegisterReplica::handle_sync(const NodeId& sender, wire::RegisterSync& mess
     if (sender.role == Role::kManager) {
       read_nodes_.insert(message.read_nodes().begin(), message.read_nodes().end());
       reported_catch_up_count_ = message.catch_up_count();
-    } else {
-      read_nodes_.insert(to_string(sender));
     }
+    connection.has_complete_message = true;
     if (message.expects_reply()) {
       // The first entry stays, so that a busy disk acknowledges something with each write.
       if (connection.unstored_numbers.size() > 1) connection.unstored_numbers.pop_back();
@@ -275,19 +281,68 @@ std::vector<std::string> RegisterReplica::merge_registers(const NodeId& sender,
                                                           wire::RegisterSync& message) {
   std::vector<std::string> changed_keys;
   for (wire::Register& entry : *message.mutable_registers()) {
-    if (!map_.is_new(entry)) continue;
-    if (sender.role != Role::kManager &&
-        !signer_.verify(serialize_register_content(entry), entry.signature())) {
-      static FaultCounter counter("unsigned_registers_total",
-                                  "Registers from an enforcer that no manager had signed.");
-      counter.record(loop_, "ignoring register {} from {}: no signing key of the member signed it",
-                     quote_text(entry.key()), sender);
-      continue;
-    }
-    changed_keys.push_back(entry.key());
-    set_register(std::move(entry), connections_.at(sender).first_number);
+    std::string key = entry.key();
+    if (merge_received_register(sender, entry)) changed_keys.push_back(std::move(key));
   }
   return changed_keys;
+}
+
+bool RegisterReplica::merge_received_register(const NodeId& sender, wire::Register& entry) {
+  Connection& connection = connections_.at(sender);
+  const bool is_new = map_.is_new(entry);
+  if (!is_new && (is_manager() || !map_.has_other_signature(entry))) return false;
+  const auto is_signed = [&] {
+    const std::string content = serialize_register_content(entry);
+    return signer_.verify(content, entry.signature()) ||
+           (verify_first_read_ && !read_nodes_.contains(to_string(sender)) &&
+            verify_first_read_(content, entry.signature()));
+  };
+  if (sender.role != Role::kManager && !is_signed()) {
+    static FaultCounter counter("unsigned_registers_total",
+                                "Registers from an enforcer that no manager had signed.");
+    counter.record(loop_, "ignoring register {} from {}: no signing key of the member signed it",
+                   quote_text(entry.key()), sender);
+    connection.rejected.add_register(std::move(entry));
+    return false;
+  }
+  set_register(std::move(entry), connection.first_number);
+  return is_new;
+}
+
+void RegisterReplica::verify_rejected_registers() {
+  std::vector<std::string> changed_keys;
+  for (auto& [peer, connection] : connections_) {
+    for (wire::Register& entry : connection.rejected.take_registers()) {
+      std::string key = entry.key();
+      if (merge_received_register(peer, entry)) changed_keys.push_back(std::move(key));
+    }
+  }
+  notify_subscribers(changed_keys);
+}
+
+void RegisterReplica::sign_again(wire::Register entry) {
+  entry.set_signature(signer_.sign(serialize_register_content(entry)));
+  set_register(std::move(entry), 0);
+}
+
+void RegisterReplica::update_read_enforcers() {
+  for (auto& [peer, connection] : connections_) {
+    if (peer.role != Role::kEnforcer) continue;
+    connection.rejected.drop_superseded(map_);
+    if (!connection.rejected.is_empty()) {
+      if (!enforcers_with_rejections_.insert(peer).second) continue;
+      set_warning(fmt::format("registers of {}", peer),
+                  fmt::format("{} counts toward no quorum, because it has changes that this "
+                              "manager lacks and cannot verify. Restart the manager with the "
+                              "member's latest signing_key_file, or give those changes up: stop "
+                              "the enforcer and delete its registers.sqlite*",
+                              peer));
+    } else if (connection.has_complete_message) {
+      read_nodes_.insert(to_string(peer));
+      if (enforcers_with_rejections_.erase(peer) > 0)
+        clear_warning(fmt::format("registers of {}", peer));
+    }
+  }
 }
 
 // The changes and requests of one loop iteration share a disk write and a message.
@@ -299,6 +354,7 @@ void RegisterReplica::schedule_progress() {
 void RegisterReplica::make_progress() {
   is_progress_scheduled_ = false;
   writer_.start_write();
+  update_read_enforcers();
   update_catch_up();
   for (const Request& request : requests_) {
     if (loop_.now() < request.start_time + kRegisterPollInterval) break;
@@ -342,6 +398,10 @@ bool RegisterReplica::send_sync(const NodeId& peer, Connection& connection) {
   if (!connection.has_sent_digests) {
     message.mutable_bucket_digests()->Assign(connection.initial_digests.begin(),
                                              connection.initial_digests.end());
+    if (!is_manager()) {
+      message.mutable_signature_digests()->Assign(connection.initial_signature_digests.begin(),
+                                                  connection.initial_signature_digests.end());
+    }
   } else if (!may_send_batch && !connection.is_reply_due) {
     return true;
   }
@@ -387,8 +447,11 @@ uint64_t RegisterReplica::add_missing_registers(const Connection& connection,
        std::ranges::subrange(changes.upper_bound(connection.sent_change_number), changes.end())) {
     if (byte_count >= kMaxRegisterBatchBytes) return number - 1;
     const size_t bucket = change.bucket_index;
+    const bool has_equal_signatures =
+        connection.peer_signature_digests.empty() ||
+        connection.initial_signature_digests[bucket] == connection.peer_signature_digests[bucket];
     if (change.source_id == connection.first_number ||
-        (number <= connection.initial_change_number &&
+        (number <= connection.initial_change_number && has_equal_signatures &&
          connection.initial_digests[bucket] == connection.peer_digests[bucket])) {
       continue;
     }
@@ -422,6 +485,7 @@ RegisterReplica::Vote RegisterReplica::get_vote(const Request& request, const No
   if (request.is_write && connection.peer_stored_number < request.first_number) {
     return connection.has_peer_write_error && is_error_final ? Vote::kMissing : Vote::kPending;
   }
+  if (!connection.rejected.is_empty()) return Vote::kMissing;
   if (connection.is_peer_caught_up) return Vote::kCounted;
   return is_joining ? Vote::kPending : Vote::kMissing;
 }

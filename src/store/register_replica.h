@@ -5,7 +5,8 @@
 // node was added or removed between them. A node cannot tell an old disk from a current one, so
 // after each start it counts toward neither until it has read N - W + 1 other nodes, or all others
 // if there are fewer. Enforcers connect only to managers, and read the other enforcers through
-// them.
+// them. An enforcer's copy counts only if the manager can verify it, so an enforcer keeps the
+// signature that a manager has sent last.
 //
 // A node of protocol revision 1 has no registers. It is one of the N until it has connected, and
 // again from its upgrade, so the membership changes by one node at a time.
@@ -21,6 +22,7 @@
 #include "common/transport.h"
 #include "store/register_map.h"
 #include "store/register_writer.h"
+#include "store/rejected_registers.h"
 
 namespace bifrost {
 
@@ -49,6 +51,17 @@ class RegisterReplica final : public RegisterStore {
   // For a manager: true if this node and the responsive ones can confirm a write.
   bool has_quorum() const;
 
+  // For a manager whose member's signing keys change. Until an enforcer has been read once since
+  // the start, `verify` may accept the registers that the signer does not.
+  void set_first_read_verifier(decltype(RegisterSigner::verify) verify) {
+    verify_first_read_ = std::move(verify);
+  }
+  // Checks the enforcers' rejected registers again.
+  void verify_rejected_registers();
+  const std::map<uint64_t, RegisterMap::Change>& get_changes() const { return map_.get_changes(); }
+  // Replaces only the signature of `entry`, which is in the map. Subscribers see no change.
+  void sign_again(wire::Register entry);
+
   const Registers& get_registers() const override { return map_.get_registers(); }
   void subscribe(std::string key_prefix, ChangeHandler handler) override {
     handlers_.emplace_back(std::move(key_prefix), std::move(handler));
@@ -69,6 +82,10 @@ class RegisterReplica final : public RegisterStore {
     uint64_t initial_change_number = 0;
     BucketDigests initial_digests{};
     std::vector<uint64_t> peer_digests;
+    BucketDigests initial_signature_digests{};
+    std::vector<uint64_t> peer_signature_digests;  // Empty unless it is an enforcer with them.
+    RejectedRegisters rejected;
+    bool has_complete_message = false;
     bool has_sent_digests = false;
     uint64_t sent_change_number = 0;
     uint64_t batch_number = 0;  // Of the latest batch that others follow once it is acknowledged.
@@ -111,6 +128,9 @@ class RegisterReplica final : public RegisterStore {
   void handle_connection_change(const NodeId& peer, bool is_connected);
   void handle_sync(const NodeId& sender, wire::RegisterSync& message);
   std::vector<std::string> merge_registers(const NodeId& sender, wire::RegisterSync& message);
+  // Returns true if `entry` is a change for the subscribers.
+  bool merge_received_register(const NodeId& sender, wire::Register& entry);
+  void update_read_enforcers();
   void schedule_progress();
   void make_progress();
   void update_catch_up();
@@ -124,6 +144,8 @@ class RegisterReplica final : public RegisterStore {
   EventLoop& loop_;
   Transport& transport_;
   RegisterSigner signer_;
+  decltype(RegisterSigner::verify) verify_first_read_;
+  std::set<NodeId> enforcers_with_rejections_;
   RegisterMap map_;
   RegisterWriter writer_;
   std::vector<std::pair<std::string, ChangeHandler>> handlers_;

@@ -52,6 +52,7 @@ class RegisterCluster {
     NodeId id;
     MemoryEventStorage disk;
     Duration clock_offset{};
+    std::string signing_key;  // The only one that a manager accepts.
     std::unique_ptr<Process> process;
   };
 
@@ -62,6 +63,10 @@ class RegisterCluster {
       nodes[index].id = {Asn{64512}, index < manager_count ? Role::kManager : Role::kEnforcer,
                          std::to_string(index)};
     }
+  }
+
+  static std::string sign_content(const std::string& key, const std::string& content) {
+    return std::to_string(hash_register_bytes(key + content));
   }
 
   // Starts and connects every node, and waits until none is new.
@@ -78,9 +83,9 @@ class RegisterCluster {
     node.process = std::make_unique<Process>(NodeLoop(loop, node.clock_offset));
     const bool is_manager = node.id.role == Role::kManager;
     const RegisterSigner signer{
-        [](const std::string& content) { return std::to_string(hash_register_bytes(content)); },
-        [](const std::string& content, const std::string& signature) {
-          return signature == std::to_string(hash_register_bytes(content));
+        [&node](const std::string& content) { return sign_content(node.signing_key, content); },
+        [&node](const std::string& content, const std::string& signature) {
+          return signature == sign_content(node.signing_key, content);
         }};
     RegisterReplica& replica =
         node.process->replica.emplace(node.process->loop, network.get_transport(node.id), node.disk,

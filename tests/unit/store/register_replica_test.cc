@@ -259,6 +259,58 @@ class SingleManagerRegisterTest : public RegisterTest {
   SingleManagerRegisterTest() : RegisterTest(1, 1) {}
 };
 
+TEST_F(SingleManagerRegisterTest, EnforcerWithUnverifiableRegistersIsNotCounted) {
+  write_value(0, "a");
+  nodes[0].signing_key = "new";
+  erase_disk(0);
+  connect_nodes();
+  loop.run_for(3s);
+  EXPECT_FALSE(get_replica(0).is_caught_up());
+  EXPECT_FALSE(get_replica(0).has_quorum());
+  EXPECT_FALSE(refresh_node(0));
+
+  nodes[0].signing_key.clear();
+  get_replica(0).verify_rejected_registers();
+  loop.run_for(1s);
+  EXPECT_EQ(get_value(0, "key"), "a");
+  EXPECT_TRUE(refresh_node(0));
+}
+
+TEST_F(SingleManagerRegisterTest, NewSignatureReachesAnEnforcerThatWasDown) {
+  write_value(0, "a");
+  kill_node(1);
+  nodes[0].signing_key = "new";
+  get_replica(0).sign_again(*get_replica(0).find_register("key"));
+  loop.run_for(1s);
+  start_nodes();
+  erase_disk(0);
+  connect_nodes();
+  loop.run_for(1s);
+  EXPECT_EQ(get_value(0, "key"), "a");
+  EXPECT_TRUE(refresh_node(0));
+}
+
+TEST_F(SingleManagerRegisterTest, EarlierKeyIsAcceptedOnlyInTheFirstRead) {
+  write_value(0, "a");
+  nodes[0].signing_key = "new";
+  erase_disk(0);
+  get_replica(0).set_first_read_verifier([](const std::string& content, const auto& signature) {
+    return signature == sign_content("", content);
+  });
+  connect_nodes();
+  loop.run_for(1s);
+  EXPECT_EQ(get_value(0, "key"), "a");
+
+  kill_node(1);
+  wire::Register& entry = nodes[1].disk.registers.at("key");
+  entry.set_value("altered");
+  entry.set_signature(sign_content("", serialize_register_content(entry)));
+  start_node(1);
+  connect_nodes();
+  loop.run_for(1s);
+  EXPECT_EQ(get_value(0, "key"), "a");
+}
+
 TEST_F(SingleManagerRegisterTest, EnforcerRestoresWhatABackupLacks) {
   write_value(0, "a");
   const MemoryEventStorage backup = nodes[0].disk;
