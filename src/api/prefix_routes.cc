@@ -128,6 +128,10 @@ RegisterStore::WriteCallback make_prefix_reply(PublicationService& service,
           withdrawal = std::move(withdrawal)](const Result<WriteOutcome>& outcome) {
     if (!outcome) return reply.send_error(outcome.error());
     service.wait_until_applied([&service, selection, reply, withdrawal, outcome = *outcome] {
+      if (const Result<>& result = service.get_api_prefixes().get_publication_result(); !result) {
+        return reply.send_error({result.error().code, "the change is stored, but not in force: " +
+                                                          result.error().message});
+      }
       if (!outcome.is_confirmed())
         return reply.send([outcome] { return make_unconfirmed_response("the change", outcome); });
       send_prefixes(service, service.get_environment().transport.get_local_node().asn, selection,

@@ -58,22 +58,65 @@ const Publication* PublicationExchange::find_own_publication(std::string_view so
   return entry != publications_.end() ? &entry->second : nullptr;
 }
 
+bool PublicationExchange::has_announced(const NodeId& node, const Peer& peer) const {
+  return node.asn != get_local_node().asn &&
+         loop_.now() >= peer.connection_time + kAnnouncementTimeout +
+                            2 * transport_.get_peer_status(node).value_or(PeerStatus()).round_trip;
+}
+
+bool PublicationExchange::has_read_other_member() const {
+  const Asn asn = get_local_node().asn;
+  if (fetches_.contains({asn, std::string(kApiSource)})) return false;
+  const auto is_read = [this](const auto& entry) {
+    return has_announced(entry.first, entry.second);
+  };
+  if (had_announcements_ || std::ranges::any_of(peers_, is_read)) return true;
+  const Member* member = roster_.get()->find_member(asn);
+  return member != nullptr && member->neighbors.empty();
+}
+
+void PublicationExchange::share_chunks(ChunkList& chunks) const {
+  for (ChunkPointer& chunk : chunks) {
+    if (ChunkPointer known = find_chunk(chunk->hash)) chunk = std::move(known);
+  }
+}
+
+size_t PublicationExchange::count_own_prefixes() const {
+  size_t prefix_count = 0;
+  for (const auto& [key, publication] : select_publications(publications_, get_local_node().asn)) {
+    for (const ChunkPointer& chunk : publication.chunks) prefix_count += chunk->prefix_count;
+  }
+  return prefix_count;
+}
+
+Result<> PublicationExchange::check_own_limits(std::string_view source, ChunkList chunks) const {
+  share_chunks(chunks);
+  Publication publication{.chunks = std::move(chunks)};
+  publication.message.set_signer_asn(get_local_node().asn.value);
+  publication.content.set_source(std::string(source));
+  return check_limits(publication);
+}
+
 Result<> PublicationExchange::publish_prefixes(std::string_view source, uint64_t time_us,
                                                ChunkList chunks) {
+  const Publication* current = find_own_publication(source);
+  if (current == nullptr && chunks.empty()) return {};
+  if (current != nullptr && current->signing_key &&
+      std::ranges::equal(chunks, current->content.chunk_hashes(), {}, &PrefixChunk::hash)) {
+    return {};
+  }
   wire::Publication content;
   content.set_source(std::string(source));
   content.set_time_us(time_us);
   content.set_manager(get_local_node().name);
-  for (ChunkPointer& chunk : chunks) {
-    content.add_chunk_hashes(chunk->hash);
-    if (ChunkPointer known = find_chunk(chunk->hash)) chunk = std::move(known);
-  }
-  const Publication* current = find_own_publication(source);
-  if (current == nullptr && chunks.empty()) return {};
-  if (current != nullptr && current->signing_key &&
-      std::ranges::equal(content.chunk_hashes(), current->content.chunk_hashes())) {
-    return {};
-  }
+  return publish_content(std::move(content), std::move(chunks));
+}
+
+Result<> PublicationExchange::publish_content(wire::Publication content, ChunkList chunks) {
+  share_chunks(chunks);
+  for (const ChunkPointer& chunk : chunks) content.add_chunk_hashes(chunk->hash);
+  const Publication* current = find_own_publication(content.source());
+  const uint64_t time_us = content.time_us();
   // Members that have not seen the revocation of a key yet still compare versions. A version in the
   // future may be that of a thief.
   const uint64_t now_us = loop_.wall_now().time_since_epoch() / 1us;
@@ -108,12 +151,14 @@ Result<> PublicationExchange::publish_keys(const wire::Signed& message) {
 
 void PublicationExchange::handle_connection_change(const NodeId& node, bool is_connected) {
   if (node.role != Role::kManager) return;
-  peers_.erase(node);
+  if (const auto peer = peers_.extract(node))
+    had_announcements_ |= has_announced(node, peer.mapped());
   for (Fetch& fetch : fetches_ | std::views::values) {
     if (std::erase(fetch.holders, node) > 0) fetch.deadline = TimePoint::min();
   }
   if (is_connected) {
     Peer& peer = peers_[node];
+    peer.connection_time = loop_.now();
     for (const PublicationKey& key : publications_ | std::views::keys)
       peer.unsent_keys.insert(peer.unsent_keys.end(), key);
   }

@@ -13,6 +13,8 @@
 namespace bifrost {
 
 inline constexpr size_t kMaxSourceCount = 128;  // Of one member.
+// No message says that a peer has announced all of its publications, which it does on connecting.
+inline constexpr Duration kAnnouncementTimeout = 2s;
 
 class PublicationExchange {
  public:
@@ -31,16 +33,26 @@ class PublicationExchange {
   const Publication* find_own_publication(std::string_view source) const;
   // True if a manager is connected, and every publication that one has announced is complete.
   bool is_synchronized() const { return !peers_.empty() && fetches_.empty(); }
+  // True once another member has had the time to announce its copies of the local member's
+  // publications, and they are complete. Also true for a member without neighbors.
+  bool has_read_other_member() const;
   const NodeId& get_local_node() const { return transport_.get_local_node(); }
 
   // Signs and sends the local member's `chunks`, unless they are published already. The version's
   // time is `time_us`, or that of the current publication if it is later.
   Result<> publish_prefixes(std::string_view source, uint64_t time_us, ChunkList chunks);
+  // The same for any `content` without revision and hashes, also if its chunks are published.
+  Result<> publish_content(wire::Publication content, ChunkList chunks);
+  // At least the number that counts toward kMaxPublishedPrefixCount.
+  size_t count_own_prefixes() const;
+  // Fails if the limits would keep publish_prefixes() from publishing `chunks`.
+  Result<> check_own_limits(std::string_view source, ChunkList chunks) const;
   // For a message that is signed already. Fails for an invalid one, and ignores an outdated one.
   Result<> publish_keys(const wire::Signed& message);
 
  private:
   struct Peer {
+    TimePoint connection_time;
     std::set<PublicationKey> unsent_keys;
     std::optional<std::vector<std::string>> unanswered_hashes;  // Of its request.
     std::set<std::string> requested_hashes;                     // Empty without a pending request.
@@ -61,6 +73,8 @@ class PublicationExchange {
   Result<> check_limits(const Publication& publication) const;
   ChunkPointer find_chunk(const std::string& hash) const;
   void install_publication(Publication publication, const std::vector<NodeId>& holders);
+  void share_chunks(ChunkList& chunks) const;
+  bool has_announced(const NodeId& node, const Peer& peer) const;
   void update_keys();
   void verify_publications();
 
@@ -77,6 +91,7 @@ class PublicationExchange {
   std::unordered_map<std::string, std::weak_ptr<const PrefixChunk>> chunks_;  // By hash.
   size_t swept_chunk_count_ = 0;
   bool has_unapplied_keys_ = false;
+  bool had_announcements_ = false;  // From a peer that has disconnected since.
   std::map<NodeId, Peer> peers_;
   std::vector<ChangeHandler> handlers_;
   CoalescingTask send_task_;

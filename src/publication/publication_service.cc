@@ -8,8 +8,6 @@ namespace {
 constexpr Duration kApplyTimeout = 10s;
 constexpr Duration kApplyPollInterval = 10ms;
 constexpr Duration kCatchUpPollInterval = 100ms;
-// No message says that a peer has announced all of its publications, which it does on connecting.
-constexpr Duration kAnnouncementTimeout = 2s;
 
 }  // namespace
 
