@@ -15,14 +15,15 @@
 #include "manager/manager_metrics.h"
 #include "publication/publication_service.h"
 #include "roster/roster_exchange.h"
+#include "rpc/roster_delivery.h"
 #include "store/sqlite_storage.h"
 
 namespace bifrost {
 namespace {
 
-// A removed replica keeps its probes and enforcers, and accepts changes, until it has fetched the
-// roster. No other peer will serve it.
-constexpr Duration kReplicaRemovalDelay = 5s;
+// A connection that a new roster ends may be the only path of that roster. A removed replica also
+// keeps its probes and enforcers, and accepts changes, until it has fetched it.
+constexpr Duration kPeerRemovalDelay = 5s;
 
 void apply_settings(const ManagerConfig& config, Manager& manager) {
   manager.get_probes().set_links(config.links);
@@ -76,16 +77,17 @@ Result<> run_manager(const std::filesystem::path& config_path) {
   roster_loader->set_read_executor(run_in_background);
   RosterHolder& roster = roster_loader->get_holder();
   PeerAddresses own_nodes = config.own_nodes;
-  Timer replica_removal_timer;
+  Timer peer_removal_timer;
   const auto update_peers = [&] {
     transport.apply_roster(*roster.get(), own_nodes, true);
-    replica_removal_timer = loop.schedule(
-        kReplicaRemovalDelay, [&] { transport.apply_roster(*roster.get(), own_nodes); });
+    peer_removal_timer =
+        loop.schedule(kPeerRemovalDelay, [&] { transport.apply_roster(*roster.get(), own_nodes); });
   };
   roster.subscribe_to_members(update_peers);
   update_peers();
   // Subscribes after `update_peers`, so a revoked member gets no announcement.
   RosterExchange roster_exchange(loop, transport, *roster_loader);
+  RosterDelivery roster_delivery(loop, transport, *roster_loader);
 
   BIFROST_ASSIGN(const auto storage, open_sqlite_storage(data_directory / "events.sqlite"));
   Manager manager({loop, transport, roster, roster_loader->get_signer(), *storage}, config.links,

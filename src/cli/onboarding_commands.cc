@@ -212,7 +212,7 @@ void add_member_commands(CLI::App& app, const ArgumentsPointer& arguments) {
       group, "rotate-keys", "Create a new CA and signing key beside the current ones",
       [arguments] { return rotate_keys(arguments->directory); }, kPublishHint);
   add_file_command(
-      group, "retire-keys", "Remove the previous CA and signing key",
+      group, "retire-keys", "Remove the previous CA and signing keys",
       [arguments] { return retire_keys(arguments->directory); }, kPublishHint);
   for (CLI::App* command : group.get_subcommands({})) add_directory_option(*command, *arguments);
 }

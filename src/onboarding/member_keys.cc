@@ -34,6 +34,7 @@ Result<MemberKeys> read_member_keys(const path& directory) {
   BIFROST_ASSIGN(keys.signing_keys, read_private_keys(directory / kSigningKeyFile));
   BIFROST_ASSIGN(keys.revocation_lists, read_revocation_lists(directory / kCaCertificateFile));
   BIFROST_ASSIGN(keys.rotation, read_key_rotation(directory / kSigningKeyFile));
+  BIFROST_ASSIGN(keys.retired_keys, read_retired_keys(directory / kSigningKeyFile));
   return keys;
 }
 
@@ -74,7 +75,36 @@ FileChange format_signing_key_file(const path& directory, const MemberKeys& keys
   FileChange change{directory / kSigningKeyFile, "", FileMode::kDaemonSecret};
   for (const PrivateKey& key : keys.signing_keys) change.content += to_pem(key);
   if (keys.rotation) change.content += to_pem(*keys.rotation);
+  change.content += format_retired_keys(keys.retired_keys);
   return change;
+}
+
+// Returns the keys that managers may still sign with after `previous`, which may be null. The
+// command cannot tell which of its earlier results were deployed. The result has room for one more.
+std::vector<PublicKey> list_keys_in_use(const KeyRotation* previous, const PublicKey& newest_key,
+                                        WallTime now) {
+  std::vector<PublicKey> keys =
+      previous != nullptr ? previous->added_keys : std::vector<PublicKey>();
+  if (std::ranges::count(keys, newest_key) == 0) keys.push_back(newest_key);
+  if (std::ssize(keys) < kMaxAddedKeyCount) return keys;
+  // No manager signs with a key in the first half of its grace period.
+  if (now < from_unix_ms(previous->time_us / 1000) + previous->grace_period / 2)
+    std::erase(keys, previous->new_key);
+  keys.erase(keys.begin(), keys.end() - (kMaxAddedKeyCount - 1));
+  return keys;
+}
+
+// Returns the member file's keys that `published` lists too: the oldest one, which a member of an
+// earlier release may depend on however many rosters it has missed, and the latest ones.
+std::vector<PublicKey> list_published_keys(const Member& member, const Member& published) {
+  constexpr std::ptrdiff_t kMaxLatestKeyCount = 2;
+  std::vector<PublicKey> keys = member.signing_keys;
+  std::erase_if(keys, [&](const PublicKey& key) {
+    return std::ranges::count(published.signing_keys, key) == 0;
+  });
+  if (std::ssize(keys) > 1 + kMaxLatestKeyCount)
+    keys.erase(keys.begin() + 1, keys.end() - kMaxLatestKeyCount);
+  return keys;
 }
 
 // Returns the serial numbers of the nodes' current certificates, and all that are revoked.
@@ -103,12 +133,18 @@ FileChange format_member_file(const path& directory, const Member& member) {
 FileChanges format_member_keys(const path& directory, Member member, const MemberKeys& keys) {
   FileChange ca_keys{directory / kCaKeyFile, "", FileMode::kOwnerSecret};
   member.ca_certificates.clear();
-  member.signing_keys.clear();
   for (const CertifiedKey& ca : keys.cas) {
     ca_keys.content += to_pem(ca.key);
     member.ca_certificates.push_back(ca.certificate);
   }
-  for (const PrivateKey& key : keys.signing_keys) member.signing_keys.push_back(key.public_key);
+  // The file's other keys are only for managers that may still use them.
+  std::erase_if(member.signing_keys, [&](const PublicKey& key) {
+    return std::ranges::count(keys.signing_keys, key, &PrivateKey::public_key) == 0;
+  });
+  if (const PublicKey& key = keys.signing_keys.back().public_key;
+      std::ranges::count(member.signing_keys, key) == 0) {
+    member.signing_keys.push_back(key);
+  }
   return {ca_keys, format_ca_file(directory, keys), format_signing_key_file(directory, keys),
           format_member_file(directory, member)};
 }
@@ -231,16 +267,18 @@ Result<FileChanges> rotate_node_keys(const path& directory, Duration lifetime,
   for (const PrivateKey& key : keys.signing_keys) rotation.revoked_keys.push_back(key.public_key);
   sort_and_deduplicate(rotation.revoked_keys);
 
-  // The managers use either the previous key, or one that the roster lists.
-  const PublicKey previous_key = keys.signing_keys.back().public_key;
+  rotation.added_keys =
+      list_keys_in_use(keys.rotation.get(), keys.signing_keys.back().public_key, now);
   std::erase_if(keys.signing_keys, [&](const PrivateKey& key) {
-    return key.public_key != previous_key &&
+    return std::ranges::count(rotation.added_keys, key.public_key) == 0 &&
            std::ranges::count(published.signing_keys, key.public_key) == 0;
   });
   rotation.new_key = keys.signing_keys.emplace_back(generate_private_key()).public_key;
-  rotation.added_keys = {previous_key, rotation.new_key};
+  rotation.added_keys.push_back(rotation.new_key);
   sign_key_rotation(member.asn, ca.key, rotation);
-  member.signing_keys = {rotation.new_key};
+  // A roster without the listed key would cut off the members that know only the roster's keys.
+  member.signing_keys = list_published_keys(member, published);
+  member.signing_keys.push_back(rotation.new_key);
   keys.rotation = std::make_shared<const KeyRotation>(std::move(rotation));
 
   BIFROST_ASSIGN(FileChanges changes, renew_certificates(directory, lifetime));
@@ -262,11 +300,15 @@ Result<FileChanges> rotate_keys(const path& directory) {
 }
 
 Result<FileChanges> retire_keys(const path& directory) {
-  BIFROST_ASSIGN(const Member member, read_member_file(directory / kMemberFile));
-  if (member.ca_certificates.size() == 1) {
+  BIFROST_ASSIGN(Member member, read_member_file(directory / kMemberFile));
+  if (member.ca_certificates.size() == 1 && member.signing_keys.size() == 1) {
     return make_input_error("no rotation is in progress; see `bifrost member rotate-keys`");
   }
   BIFROST_ASSIGN(const MemberKeys keys, read_member_keys(directory));
+  if (member.ca_certificates.size() == 1) {
+    member.signing_keys = {keys.signing_keys.back().public_key};
+    return FileChanges{format_member_file(directory, member)};
+  }
   BIFROST_ASSIGN(const Member published, read_published_member(directory, member.asn));
   if (std::ranges::count(published.ca_certificates, keys.cas.back().certificate) == 0 ||
       std::ranges::count(published.signing_keys, keys.signing_keys.back().public_key) == 0) {
@@ -274,8 +316,17 @@ Result<FileChanges> retire_keys(const path& directory) {
                             (directory / kRosterFile).native());
   }
   BIFROST_TRY(check_all_issued_by(directory, keys.cas.back()));
-  FileChanges changes = format_member_keys(
-      directory, member, {{keys.cas.back()}, {keys.signing_keys.back()}, keys.revocation_lists});
+  std::vector<PublicKey> retired_keys = keys.retired_keys;
+  if (keys.rotation)
+    std::ranges::copy(keys.rotation->revoked_keys, std::back_inserter(retired_keys));
+  for (const PrivateKey& key : keys.signing_keys) retired_keys.push_back(key.public_key);
+  std::erase(retired_keys, keys.signing_keys.back().public_key);
+  sort_and_deduplicate(retired_keys);
+  FileChanges changes = format_member_keys(directory, member,
+                                           {.cas = {keys.cas.back()},
+                                            .signing_keys = {keys.signing_keys.back()},
+                                            .revocation_lists = keys.revocation_lists,
+                                            .retired_keys = std::move(retired_keys)});
   // A manager with an empty disk could not start from a roster file without the new keys.
   BIFROST_ASSIGN(const SignedRoster installed, read_installed_roster(directory));
   BIFROST_ASSIGN(const SignedRoster file, read_roster_file(directory / kRosterFile));

@@ -18,6 +18,7 @@ struct MemberKeys {
   std::vector<PrivateKey> signing_keys;
   std::vector<RevocationList> revocation_lists;
   std::shared_ptr<const KeyRotation> rotation;  // May be null.
+  std::vector<PublicKey> retired_keys;
 };
 
 struct NodeCertificate {
@@ -53,6 +54,7 @@ Result<FileChanges> revoke_node_certificate(const std::filesystem::path& directo
 Result<FileChanges> rotate_node_keys(const std::filesystem::path& directory, Duration lifetime,
                                      Duration grace_period);
 Result<FileChanges> rotate_keys(const std::filesystem::path& directory);
+// Without a rotation of the CA, it only removes the earlier signing keys from the member file.
 Result<FileChanges> retire_keys(const std::filesystem::path& directory);
 
 }  // namespace bifrost

@@ -12,10 +12,12 @@ constexpr Duration kMaxReleaseCheckInterval = 60s;
 
 }  // namespace
 
-KeyRotator::KeyRotator(EventLoop& loop, RosterLoader& loader, PublicationExchange& exchange,
-                       VersionSurvey& survey, RevocationHandler revoke_certificates)
+KeyRotator::KeyRotator(EventLoop& loop, RosterLoader& loader, const TlsTransport& transport,
+                       PublicationExchange& exchange, VersionSurvey& survey,
+                       RevocationHandler revoke_certificates)
     : loop_(loop),
       loader_(loader),
+      transport_(transport),
       exchange_(exchange),
       survey_(survey),
       revoke_certificates_(std::move(revoke_certificates)) {
@@ -25,14 +27,20 @@ KeyRotator::KeyRotator(EventLoop& loop, RosterLoader& loader, PublicationExchang
 
 void KeyRotator::start_rotation() {
   const std::shared_ptr<const KeyRotation>& rotation = loader_.get_key_rotation();
+  // Repeated, because a roster from before a restore may have lacked the CA.
+  rotation ? publish_keys(rotation->addition) : clear_warning("key_publication");
   if (rotation && rotation_ && rotation->new_key == rotation_->new_key) return;
+  // The key file is polled, but the certificates change only at a reload.
+  if (rotation &&
+      rotation->revocation_list.serial_numbers.contains(transport_.get_own_serial_number())) {
+    return;
+  }
   rotation_ = rotation;
   key_timer_.cancel();
   ready_members_.clear();
   check_interval_ = kMinReleaseCheckInterval;
   clear_warning("key_rotation");
   if (!rotation_) return certificate_timer_.cancel();
-  publish_keys(rotation_->addition);
   const Publication* revocation = exchange_.find_own_publication(kRevokedKeysSource);
   if (revocation != nullptr && revocation->message.payload() == rotation_->revocation.payload()) {
     loader_.prefer_signing_key(rotation_->new_key);
@@ -53,8 +61,8 @@ void KeyRotator::switch_key_if_supported() {
     const std::optional<std::string> reason = find_deferral_reason(versions);
     if (!reason) return switch_key();
     set_warning("key_rotation",
-                fmt::format("the previous signing key stays in use, because {}; send member.toml "
-                            "to the roster's maintainer, or wait for that member",
+                fmt::format("the previous signing key stays in use, because {}; after an exposure, "
+                            "run `bifrost member retire-keys` and change the roster",
                             *reason));
     key_timer_ = loop_.schedule(check_interval_, [this] { switch_key_if_supported(); });
     check_interval_ = std::min(2 * check_interval_, kMaxReleaseCheckInterval);
@@ -70,19 +78,17 @@ void KeyRotator::switch_key() {
 
 // Updates `ready_members_` from `versions`. Returns nullopt if it contains every member.
 std::optional<std::string> KeyRotator::find_deferral_reason(const MemberVersions& versions) {
-  const auto roster = loader_.get_holder().get_base();
-  const bool is_new_key_listed = has_own_key(*roster, rotation_->new_key);
   std::optional<std::string> reason;
   for (const MemberFailure& failure : versions.failures) {
     if (!ready_members_.contains(failure.asn))
       reason = fmt::format("{} has not reported its release", failure.asn);
   }
   for (const auto& [asn, answer] : versions.answers) {
-    const bool has_new_key = is_new_key_listed && answer.roster_version >= roster->get_version();
-    if (!has_new_key && answer.release.empty()) {
+    // The roster version would be that of the one replica which has answered.
+    if (answer.release.empty()) {
       ready_members_.erase(asn);
       reason = fmt::format("the release of {} knows only the roster's keys", asn);
-    } else if (has_new_key || !answer.has_disconnected_replica) {
+    } else if (!answer.has_disconnected_replica) {
       ready_members_.insert(asn);
     } else if (!ready_members_.contains(asn)) {
       reason = fmt::format("a manager of {} is down, and its release is unknown", asn);
@@ -105,8 +111,9 @@ bool KeyRotator::has_own_key(const Roster& roster, const PublicKey& key) const {
 }
 
 void KeyRotator::publish_keys(const wire::Signed& message) {
-  if (const Result<> result = exchange_.publish_keys(message); !result)
-    set_warning("key_rotation", "cannot rotate the signing key: " + result.error().message);
+  const Result<> result = exchange_.publish_keys(message);
+  if (result) return clear_warning("key_publication");
+  set_warning("key_publication", "cannot rotate the signing key: " + result.error().message);
 }
 
 }  // namespace bifrost

@@ -1,8 +1,9 @@
-// Carries out the rotation that the signing key file describes. It publishes the new key at once,
-// signs with it after half of the grace period, and revokes the earlier signing keys and node
-// certificates at its end. No message is therefore signed with a key that its receiver lacks.
-// A key of the roster stays in use until every member has reported that all of its managers accept
-// the new key.
+// Carries out the rotation that the signing key file describes. It publishes the new key at once.
+// The grace period starts when this manager has loaded a certificate that the rotation does not
+// revoke. It signs with the new key after half of that period, and revokes the earlier signing keys
+// and node certificates at its end. No message is therefore signed with a key that its receiver
+// lacks. A key of the roster stays in use until every member has reported that all of its managers
+// accept published keys.
 #pragma once
 
 #include <set>
@@ -10,6 +11,7 @@
 #include "publication/publication_exchange.h"
 #include "publication/version_survey.h"
 #include "roster/roster_loader.h"
+#include "rpc/tls_transport.h"
 
 namespace bifrost {
 
@@ -18,8 +20,9 @@ class KeyRotator {
   // `is_new` is false if an earlier process or another replica has applied `list`.
   using RevocationHandler = std::function<void(const RevocationList& list, bool is_new)>;
 
-  KeyRotator(EventLoop& loop, RosterLoader& loader, PublicationExchange& exchange,
-             VersionSurvey& survey, RevocationHandler revoke_certificates);
+  KeyRotator(EventLoop& loop, RosterLoader& loader, const TlsTransport& transport,
+             PublicationExchange& exchange, VersionSurvey& survey,
+             RevocationHandler revoke_certificates);
 
  private:
   void start_rotation();
@@ -32,10 +35,11 @@ class KeyRotator {
 
   EventLoop& loop_;
   RosterLoader& loader_;
+  const TlsTransport& transport_;
   PublicationExchange& exchange_;
   VersionSurvey& survey_;
   RevocationHandler revoke_certificates_;
-  std::shared_ptr<const KeyRotation> rotation_;
+  std::shared_ptr<const KeyRotation> rotation_;  // The latest one that has started.
   // Their latest answer shows that they accept the new key. Empty after a restart.
   std::set<Asn> ready_members_;
   Duration check_interval_{};

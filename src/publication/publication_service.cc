@@ -28,11 +28,13 @@ PublicationService::PublicationService(const PublicationEnvironment& environment
                     std::bind_front(&RegisterReplica::has_quorum, &environment.registers),
                     exchange_),
       survey_(environment.loop, environment.requester),
-      rotator_(environment.loop, environment.loader, exchange_, survey_,
+      rotator_(environment.loop, environment.loader, environment.transport, exchange_, survey_,
                [this](const RevocationList& list, bool is_new) {
                  environment_.transport.add_revocation_list(list);
                  if (is_new) audit_.record_revocations(list);
                }),
+      renewer_(environment.loop, environment.loader, environment.registers,
+               environment.transport.get_local_node().asn),
       bmp_(environment.loop, environment.run_in_background, std::move(bmp),
            environment.loader.get_holder(), exchange_) {
   const auto roster = environment.loader.get_holder().get_base();

@@ -10,6 +10,7 @@
 #include "publication/prefix_listing.h"
 #include "publication/publication_store.h"
 #include "publication/rtr_client.h"
+#include "publication/signature_renewer.h"
 #include "roster/roster_exchange.h"
 #include "rpc/tls_transport.h"
 #include "store/register_replica.h"
@@ -63,6 +64,7 @@ class PublicationService {
   ApiPrefixList api_prefixes_;
   VersionSurvey survey_;
   KeyRotator rotator_;
+  SignatureRenewer renewer_;
   BmpStation bmp_;
   std::multimap<TimePoint, std::function<void()>> waiters_;  // By deadline.
   Timer waiter_timer_;

@@ -9,6 +9,7 @@ namespace bifrost {
 namespace {
 
 constexpr const char* kKeyRotationLabel = "BIFROST KEY ROTATION";
+constexpr const char* kRetiredKeyLabel = "BIFROST RETIRED KEY";
 
 wire::Signed sign_keys(Asn asn, const PrivateKey& ca_key, std::string_view source, uint64_t time_us,
                        const std::vector<PublicKey>& keys) {
@@ -30,8 +31,7 @@ Result<wire::Publication> verify_keys(const wire::Signed& message, const PublicK
 }  // namespace
 
 Result<std::vector<PublicKey>> decode_signing_keys(const wire::Publication& publication) {
-  // Each added key costs a signature check of every message in the member's name.
-  const int max_count = publication.source() == kRevokedKeysSource ? 4096 : 8;
+  const int max_count = publication.source() == kRevokedKeysSource ? 4096 : kMaxAddedKeyCount;
   if (publication.signing_keys_size() > max_count) {
     return make_input_error("{} signing keys exceed the limit of {}",
                             publication.signing_keys_size(), max_count);
@@ -94,6 +94,24 @@ Result<std::shared_ptr<const KeyRotation>> read_key_rotation(const std::filesyst
   Result<KeyRotation> rotation = parse_key_rotation(blocks.back());
   if (rotation) return std::make_shared<const KeyRotation>(std::move(*rotation));
   return make_input_error("{}: invalid key rotation: {}", path.native(), rotation.error().message);
+}
+
+std::string format_retired_keys(const std::vector<PublicKey>& keys) {
+  std::string text;
+  for (const PublicKey& key : keys)
+    text += encode_pem(kRetiredKeyLabel, std::string(key.bytes.begin(), key.bytes.end()));
+  return text;
+}
+
+Result<std::vector<PublicKey>> read_retired_keys(const std::filesystem::path& path) {
+  BIFROST_ASSIGN(const auto blocks, read_optional_pem_blocks(path, kRetiredKeyLabel));
+  std::vector<PublicKey> keys;
+  for (const std::string& bytes : blocks) {
+    if (bytes.size() != sizeof(PublicKey::bytes))
+      return make_input_error("{}: a retired key has {} bytes", path.native(), bytes.size());
+    std::ranges::copy(bytes, keys.emplace_back().bytes.begin());
+  }
+  return keys;
 }
 
 }  // namespace bifrost

@@ -10,6 +10,8 @@
 
 namespace bifrost {
 
+// Each added key costs a signature check of every message in the member's name.
+inline constexpr int kMaxAddedKeyCount = 8;
 inline constexpr std::string_view kAddedKeysSource = "keys/added";
 inline constexpr std::string_view kRevokedKeysSource = "keys/revoked";
 
@@ -36,5 +38,10 @@ std::string to_pem(const KeyRotation& rotation);
 // Returns null if the file has no rotation.
 Result<std::shared_ptr<const KeyRotation>> read_key_rotation(const std::filesystem::path& path);
 Result<KeyRotation> parse_key_rotation(const std::string& bytes);
+
+// The signing key file also keeps the public halves of the member's earlier keys, to verify the
+// registers that an enforcer has kept from their time.
+std::string format_retired_keys(const std::vector<PublicKey>& keys);
+Result<std::vector<PublicKey>> read_retired_keys(const std::filesystem::path& path);
 
 }  // namespace bifrost

@@ -161,9 +161,16 @@ RosterSignature sign_roster(const Roster& roster, const PrivateKey& alliance_key
 }
 
 Result<int> verify_roster(const SignedRoster& signed_roster, const AllianceTrust& trust) {
-  const std::string hash = hash_roster(signed_roster.roster);
+  return verify_roster_signatures(signed_roster.roster.get_version(),
+                                  hash_roster(signed_roster.roster), signed_roster.signatures,
+                                  trust);
+}
+
+Result<int> verify_roster_signatures(uint64_t version, std::string_view hash,
+                                     const std::vector<RosterSignature>& signatures,
+                                     const AllianceTrust& trust) {
   std::set<PublicKey> signers;
-  for (const auto& [key, signature] : signed_roster.signatures) {
+  for (const auto& [key, signature] : signatures) {
     if (std::ranges::count(trust.keys, key) > 0 && verify_bytes(key, hash, signature)) {
       signers.insert(key);
     }
@@ -172,7 +179,7 @@ Result<int> verify_roster(const SignedRoster& signed_roster, const AllianceTrust
     return make_error(ErrorCode::kForbidden,
                       "roster version {} has valid signatures of {} trusted key(s), but the quorum "
                       "is {}; any change to its content needs new signatures",
-                      signed_roster.roster.get_version(), signers.size(), trust.quorum);
+                      version, signers.size(), trust.quorum);
   }
   return static_cast<int>(signers.size());
 }

@@ -32,6 +32,10 @@ std::string hash_roster(const Roster& roster);
 RosterSignature sign_roster(const Roster& roster, const PrivateKey& alliance_key);
 // Returns the number of trusted keys with a valid signature, or an error if it is below the quorum.
 Result<int> verify_roster(const SignedRoster& signed_roster, const AllianceTrust& trust);
+// The same for a roster's `hash`. `version` is only for the error message.
+Result<int> verify_roster_signatures(uint64_t version, std::string_view hash,
+                                     const std::vector<RosterSignature>& signatures,
+                                     const AllianceTrust& trust);
 
 // Refuses a rollback: `roster` must be the accepted one or have a higher version.
 Result<> check_succession(const Roster& roster, const std::filesystem::path& roster_file,

@@ -155,8 +155,17 @@ Result<Membership> read_membership(const RosterConfig& config, Asn local_asn,
     if (const auto newer = read_auto_installed_roster(config, local_asn, data_directory))
       key = find_signing_key(newer->roster, local_asn, keys, rotation.get());
   }
-  if (key != nullptr)
-    return Membership{{signed_roster, &roster}, *key, signed_roster, trust, keys, rotation};
+  BIFROST_ASSIGN(const auto retired_keys, read_retired_keys(config.signing_key_file));
+  const std::vector<PublicKey>& listed_keys = roster.find_member(local_asn)->signing_keys;
+  const bool lists_only_retired_keys =
+      key == nullptr && config.auto_install &&
+      std::ranges::find_first_of(listed_keys, retired_keys) != listed_keys.end();
+  if (lists_only_retired_keys) key = &keys.back();
+  if (key != nullptr) {
+    return Membership{
+        {signed_roster, &roster}, *key, signed_roster, trust, keys, rotation, retired_keys,
+        lists_only_retired_keys};
+  }
   return make_error(ErrorCode::kForbidden,
                     "{} holds none of the signing_keys that roster version {} lists for {}",
                     config.signing_key_file.native(), roster.get_version(), local_asn);
@@ -261,13 +270,31 @@ void RosterLoader::update_signer() {
   };
   signer_ =
       Ed25519Signer(local_asn_, *std::ranges::max_element(installed_.signing_keys, {}, get_rank));
+  for (const auto& handler : signer_handlers_) handler();
+}
+
+std::vector<PublicKey> RosterLoader::list_own_keys() const {
+  std::vector<PublicKey> keys = installed_.retired_keys;
+  if (installed_.key_rotation)
+    std::ranges::copy(installed_.key_rotation->revoked_keys, std::back_inserter(keys));
+  for (const PrivateKey& key : installed_.signing_keys) {
+    std::erase(keys, key.public_key);
+    keys.push_back(key.public_key);
+  }
+  return keys;
 }
 
 void RosterLoader::reload() {
   const auto membership = std::make_shared<Result<Membership>>();
   run_read_(
-      [this, membership, newest = newest_] {
+      [this, membership, newest = newest_, version = installed_.roster->get_version()] {
         *membership = accept_membership(config_, local_asn_, data_directory_, newest.get());
+        if (*membership && (*membership)->lists_only_retired_keys &&
+            (*membership)->roster->get_version() > version) {
+          *membership =
+              make_error(ErrorCode::kForbidden, "{} lists only retired signing_keys of {}",
+                         config_.file.native(), local_asn_);
+        }
       },
       [this, membership] {
         apply_membership(*membership);

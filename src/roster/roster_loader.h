@@ -36,10 +36,13 @@ struct Membership {
   AllianceTrust trust;
   std::vector<PrivateKey> signing_keys;
   std::shared_ptr<const KeyRotation> key_rotation;  // May be null.
+  std::vector<PublicKey> retired_keys;
+  bool lists_only_retired_keys = false;
 };
 
 // Reads the files and checks the roster's signatures, but not its version. `data_directory` is
 // needed only with auto_install, after which the roster file may list none of the current keys.
+// If it lists a retired one, it is from before a rotation, and peers will supply the later roster.
 Result<Membership> read_membership(const RosterConfig& config, Asn local_asn,
                                    const std::filesystem::path& data_directory = {});
 
@@ -70,6 +73,7 @@ class RosterLoader {
   RosterHolder& get_holder() { return holder_; }
   Signer& get_signer() { return signer_; }
   const RosterConfig& get_config() const { return config_; }
+  const AllianceTrust& get_trust() const { return installed_.trust; }
   // Returns the earlier version if the roster file changed while no manager ran, and otherwise 0.
   uint64_t get_replaced_version() const { return replaced_version_; }
 
@@ -78,6 +82,13 @@ class RosterLoader {
   }
   // Signs with `key` whenever it is valid, instead of the oldest valid key.
   void prefer_signing_key(const PublicKey& key);
+  // Returns every key of the signing key file: the retired and revoked ones, and then those with a
+  // private half, oldest first.
+  std::vector<PublicKey> list_own_keys() const;
+  // `handler` runs whenever the signer's key or the member's other keys may have changed.
+  void add_signer_handler(std::function<void()> handler) {
+    signer_handlers_.push_back(std::move(handler));
+  }
   // `handler` runs after each successful reload.
   void add_reload_handler(std::function<void()> handler) {
     reload_handlers_.push_back(std::move(handler));
@@ -124,6 +135,7 @@ class RosterLoader {
   uint64_t replaced_version_ = 0;
   std::optional<PublicKey> preferred_key_;
   std::vector<std::function<void()>> reload_handlers_;
+  std::vector<std::function<void()>> signer_handlers_;
   RosterHolder holder_;
   Ed25519Signer signer_;
   std::string file_fingerprint_;

@@ -18,7 +18,8 @@ enum class FrameType : uint8_t {
   kEnvelope = 1,
   kHeartbeat = 2,
   kCertificateUpdate = 3,
-  kRevocationList = 4
+  kRevocationList = 4,
+  kRosterTransfer = 5
 };
 
 inline constexpr size_t kFrameHeaderBytes = 4;

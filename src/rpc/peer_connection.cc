@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr size_t kMaxQueuedBytes = 32 << 20;
+constexpr size_t kMaxRosterOfferBytes = 32 << 10;
 
 // The signed 32 bytes cannot be confused with a TLS handshake signature's input, which is longer.
 constexpr std::string_view kUpdateExporterLabel = "EXPORTER-bifrost-certificate-update";
@@ -97,6 +98,11 @@ void PeerConnection::send_revocation_list(const RevocationList& list) {
   flush_frames();
 }
 
+void PeerConnection::send_roster_frame(const google::protobuf::MessageLite& message) {
+  append_frame(FrameType::kRosterTransfer, message, unsent_frames_);
+  if (session_.is_established()) flush_frames();
+}
+
 void PeerConnection::apply_pending_certificate() {
   if (!pending_certificate_) return;
   const Result<PeerIdentity> identity = owner_.authenticate_peer(*this, *pending_certificate_);
@@ -128,12 +134,21 @@ void PeerConnection::receive_ciphertext(std::string_view ciphertext) {
   const bool was_established = session_.is_established();
   Result<> result = session_.decrypt(ciphertext, received_frames_);
   write_ciphertext();  // Handshake messages, or the alert that explains a failure.
-  if (result && session_.is_established()) {
+  if (result && session_.is_established() && is_roster_transfer()) {
+    result = process_roster_transfer();
+  } else if (result && session_.is_established()) {
     stream_->set_authenticated();
     if (!was_established && dialed_node_) send_heartbeat(true);
     result = process_frames();
   }
   if (!result) close(result.error().message);
+}
+
+Result<> PeerConnection::process_roster_transfer() {
+  if (!is_offer_accepted_ && received_frames_.size() > kMaxRosterOfferBytes)
+    return make_input_error("a roster offer exceeds {} bytes", kMaxRosterOfferBytes);
+  flush_frames();
+  return process_frames();
 }
 
 Result<> PeerConnection::process_frames() {
@@ -149,6 +164,7 @@ Result<> PeerConnection::process_frames() {
 }
 
 Result<> PeerConnection::process_frame(const Frame& frame) {
+  if (is_roster_transfer()) return owner_.handle_roster_frame(*this, frame.payload);
   if (frame.type == FrameType::kHeartbeat) return process_heartbeat(frame.payload);
   if (!peer_clock_.has_estimate()) return make_input_error("message before the first heartbeat");
   if (frame.type == FrameType::kEnvelope) return process_envelope(frame.payload);

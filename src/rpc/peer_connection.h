@@ -32,6 +32,8 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
     // The list is not verified.
     virtual void handle_revocation_list(PeerConnection& connection,
                                         wire::RevocationList& message) = 0;
+    // The only input of a connection with is_roster_transfer(). An error closes it.
+    virtual Result<> handle_roster_frame(PeerConnection& connection, std::string_view payload) = 0;
     virtual void handle_close(PeerConnection& connection, const std::string& cause) = 0;
 
    protected:
@@ -68,6 +70,15 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   // Checks the peer's rejected update again: it may have arrived before the roster with its CA.
   void apply_pending_certificate();
 
+  // A connection of RosterDelivery has no heartbeats, and ends at the handshake's timeout. Its
+  // dialer calls select_roster_transfer() before the loop runs again.
+  void select_roster_transfer() { session_.select_roster_protocol(); }
+  bool is_roster_transfer() const { return session_.has_roster_protocol(); }
+  void send_roster_frame(const google::protobuf::MessageLite& message);
+  // Until then, only small frames are received.
+  void set_offer_accepted() { is_offer_accepted_ = true; }
+  bool is_offer_accepted() const { return is_offer_accepted_; }
+
   size_t get_queued_bytes() const;
   bool is_queue_full() const;
   Duration get_ping_age() const { return ping_time_ ? loop_.now() - *ping_time_ : 0s; }
@@ -92,6 +103,7 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
  private:
   void schedule_close(Duration delay, std::string cause);
   void receive_ciphertext(std::string_view ciphertext);
+  Result<> process_roster_transfer();
   Result<> process_frames();
   Result<> process_frame(const Frame& frame);
   Result<> process_heartbeat(std::string_view payload);
@@ -115,6 +127,7 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   Duration sent_scheduling_delay_{};
   Duration interval_extension_{};
   bool is_with_other_member_ = false;
+  bool is_offer_accepted_ = false;
   std::optional<TimePoint> ping_time_;  // Reset by any input.
   std::string received_frames_;
   std::string unsent_frames_;

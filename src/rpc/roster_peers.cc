@@ -8,7 +8,7 @@
 namespace bifrost {
 
 void TlsTransport::apply_roster(const Roster& roster, PeerAddresses own_nodes,
-                                bool keeps_removed_replicas) {
+                                bool keeps_connected_managers) {
   PeerAddresses peers = std::move(own_nodes);
   TrustedMembers neighbors;
   const auto add_managers = [&](const Member& member) {
@@ -31,16 +31,25 @@ void TlsTransport::apply_roster(const Roster& roster, PeerAddresses own_nodes,
       return peer.first.role == Role::kManager && !is_listed(peer.first);
     });
     add_managers(*local_member);
-    for (const PeerReport& peer : list_peers()) {
-      const bool is_replica = peer.node.asn == local_node.asn && peer.node.role == Role::kManager;
-      if (keeps_removed_replicas && is_replica && peer.status)
-        peers.try_emplace(peer.node, peer.address);
-    }
     for (const Asn asn : local_member->neighbors) {
       const Member& neighbor = *roster.find_member(asn);
       add_managers(neighbor);
       neighbors[asn] = neighbor.ca_certificates;
     }
+  }
+  for (const PeerReport& peer : list_peers()) {
+    const Member* member = roster.find_member(peer.node.asn);
+    if (!keeps_connected_managers || !peer.status || peer.node.role != Role::kManager ||
+        member == nullptr) {
+      continue;
+    }
+    // A manager that a neighbor has removed gets the roster from its own member.
+    if (member != local_member &&
+        std::ranges::count(member->managers, peer.node.name, &ManagerAddress::name) == 0) {
+      continue;
+    }
+    peers.try_emplace(peer.node, peer.address);
+    neighbors.try_emplace(member->asn, member->ca_certificates);
   }
   set_member_count(roster.get_members().size());
   set_peers(peers);

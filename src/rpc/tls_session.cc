@@ -9,24 +9,26 @@ namespace {
 
 // The protocol version, as an ALPN list: each name follows its length.
 constexpr std::string_view kProtocolList = "\011bifrost/1";
+constexpr std::string_view kRosterProtocolList = "\020bifrost-roster/1";
 constexpr long kMaxCertificateListBytes = 8 << 10;
 
 int select_protocol(SSL*, const uint8_t** selected, uint8_t* selected_size, const uint8_t* offered,
                     unsigned offered_size, void*) {
-  const int status = SSL_select_next_proto(const_cast<uint8_t**>(selected), selected_size,
-                                           reinterpret_cast<const uint8_t*>(kProtocolList.data()),
-                                           kProtocolList.size(), offered, offered_size);
-  return status == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
+  for (const std::string_view list : {kProtocolList, kRosterProtocolList}) {
+    if (SSL_select_next_proto(const_cast<uint8_t**>(selected), selected_size,
+                              reinterpret_cast<const uint8_t*>(list.data()), list.size(), offered,
+                              offered_size) == OPENSSL_NPN_NEGOTIATED) {
+      return SSL_TLSEXT_ERR_OK;
+    }
+  }
+  return SSL_TLSEXT_ERR_ALERT_FATAL;
 }
 
-Result<> check_protocol(const SSL& ssl) {
+std::string_view get_protocol_name(const SSL& ssl) {
   const uint8_t* name = nullptr;
   unsigned size = 0;
   SSL_get0_alpn_selected(&ssl, &name, &size);
-  if (std::string_view(reinterpret_cast<const char*>(name), size) != kProtocolList.substr(1)) {
-    return make_input_error("the peer does not support protocol {}", kProtocolList.substr(1));
-  }
-  return {};
+  return {reinterpret_cast<const char*>(name), size};
 }
 
 }  // namespace
@@ -69,13 +71,30 @@ TlsSession::TlsSession(SSL_CTX& context, bool is_client, CertificateCheck check_
   }
 }
 
+void TlsSession::select_roster_protocol() {
+  selects_roster_protocol_ = true;
+  SSL_set_alpn_protos(ssl_.get(), reinterpret_cast<const uint8_t*>(kRosterProtocolList.data()),
+                      kRosterProtocolList.size());
+}
+
+bool TlsSession::has_roster_protocol() const {
+  return SSL_is_server(ssl_.get()) != 0 ? get_protocol_name(*ssl_) == kRosterProtocolList.substr(1)
+                                        : selects_roster_protocol_;
+}
+
+Result<> TlsSession::check_protocol() const {
+  const auto expected = (has_roster_protocol() ? kRosterProtocolList : kProtocolList).substr(1);
+  if (get_protocol_name(*ssl_) == expected) return {};
+  return make_input_error("the peer does not support protocol {}", expected);
+}
+
 Result<> TlsSession::decrypt(std::string_view ciphertext, std::string& plaintext) {
   input_ = ciphertext;
   // Clearing even an empty queue touches 16 entries.
   if (ERR_peek_error() != 0) ERR_clear_error();
   if (!is_established_) {
     if (const int status = SSL_do_handshake(ssl_.get()); status != 1) return check_status(status);
-    BIFROST_TRY(check_protocol(*ssl_));
+    BIFROST_TRY(check_protocol());
     is_established_ = true;
   }
   // The buffer holds a whole record, so no plaintext remains once the input is consumed.

@@ -30,6 +30,11 @@ class TlsSession {
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
+  // For a client, before the handshake: replaces the ordinary protocol by that of RosterDelivery.
+  void select_roster_protocol();
+  // A server knows this when it checks the certificate.
+  bool has_roster_protocol() const;
+
   // Advances the handshake and appends to `plaintext`. A client starts with empty `ciphertext`.
   Result<> decrypt(std::string_view ciphertext, std::string& plaintext);
   // Requires is_established().
@@ -49,6 +54,7 @@ class TlsSession {
 
   static const BIO_METHOD* get_bio_method();
   static int verify_peer(X509_STORE_CTX* context, void* argument);
+  Result<> check_protocol() const;
   Result<> check_status(int return_value) const;
 
   OpensslPointer<SSL, SSL_free> ssl_;
@@ -57,6 +63,7 @@ class TlsSession {
   std::string_view input_;
   std::string output_;
   bool is_established_ = false;
+  bool selects_roster_protocol_ = false;
   size_t key_record_count_ = 0;  // Records sent under the current key.
 };
 

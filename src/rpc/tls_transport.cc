@@ -8,6 +8,7 @@
 #include "rpc/flush_scheduler.h"
 #include "rpc/inbound_handshakes.h"
 #include "rpc/revocation_exchange.h"
+#include "rpc/roster_delivery.h"
 #include "rpc/transport_metrics.h"
 #include "rpc/transport_peers.h"
 
@@ -130,8 +131,24 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     }
   }
 
+  bool is_revoked(const Certificate& ca_certificate,
+                  const SerialNumber& serial_number) const override {
+    return revocations_.is_revoked(ca_certificate, serial_number);
+  }
+
   bool is_own_certificate_revoked() const override {
-    return revocations_.is_revoked(own_chain_.ca_certificate, own_chain_.serial_number);
+    return is_revoked(own_chain_.ca_certificate, own_chain_.serial_number);
+  }
+
+  const SerialNumber& get_own_serial_number() const override { return own_chain_.serial_number; }
+
+  void set_roster_delivery(RosterDelivery& delivery) override { roster_delivery_ = &delivery; }
+
+  ConnectionPointer dial_roster_transfer(const NodeId& node, const Endpoint& address) override {
+    ConnectionPointer connection = start_connection(
+        node, std::make_unique<PeerStream>(loop_, connect_tcp(loop_, address), nullptr));
+    connection->select_roster_transfer();
+    return connection;
   }
 
   std::vector<PeerReport> list_peers() const override {
@@ -185,6 +202,11 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
 
   Result<PeerIdentity> authenticate_peer(const PeerConnection& connection,
                                          X509& certificate) override {
+    if (connection.is_roster_transfer()) {
+      if (roster_delivery_ != nullptr)
+        return roster_delivery_->authenticate_peer(connection, certificate);
+      return make_error(ErrorCode::kForbidden, "this node has no roster");
+    }
     Result<PeerIdentity> identity = trust_store_.verify_identity(certificate, loop_.wall_now());
     const Result<> allowed = identity.and_then(
         [&](const PeerIdentity& verified) { return check_allowed(connection, verified.node); });
@@ -224,7 +246,19 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
       add_revocation_list(*list);
   }
 
+  Result<> handle_roster_frame(PeerConnection& connection, std::string_view payload) override {
+    return roster_delivery_->handle_frame(connection, payload);
+  }
+
   void handle_close(PeerConnection& connection, const std::string& cause) override {
+    if (connection.is_roster_transfer()) {
+      // The cause is empty after an ordinary end.
+      const auto source_host = inbound_handshakes_.remove_connection(connection);
+      if (!source_host || cause.empty()) return;
+      metrics_.failed_handshakes.Increment();
+      return log_throttled_warning(
+          fmt::format("roster transfer from {} failed: {}", *source_host, cause));
+    }
     if (const auto source_host = inbound_handshakes_.remove_connection(connection)) {
       metrics_.failed_handshakes.Increment();
       log_throttled_warning(fmt::format("connection from {} failed: {}", *source_host, cause));
@@ -419,6 +453,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   std::unique_ptr<DatagramPort> datagram_port_;  // Of a manager. Outlives the connections.
   InboundHandshakes inbound_handshakes_{loop_};
   TransportPeers peers_;
+  RosterDelivery* roster_delivery_ = nullptr;
   FlushScheduler flush_scheduler_{loop_};
   HeartbeatSchedule heartbeats_{loop_, get_local_node()};
   Timer tick_timer_;

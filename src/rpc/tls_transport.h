@@ -20,6 +20,9 @@
 
 namespace bifrost {
 
+class PeerConnection;
+class RosterDelivery;
+
 using PeerAddresses = std::map<NodeId, Endpoint>;
 using TrustedMembers = std::map<Asn, std::vector<Certificate>>;
 
@@ -39,9 +42,14 @@ class TlsTransport : public Transport {
 
   // Calls all of the above for a manager: its peers are its replicas, its neighbors' managers and
   // `own_nodes` (probes, enforcers, and replicas whose address differs from the roster's).
-  // With `keeps_removed_replicas`, a connected replica that `roster` lacks stays a peer.
+  // With `keeps_connected_managers`, a connected manager of any member of `roster` stays a peer.
   void apply_roster(const Roster& roster, PeerAddresses own_nodes,
-                    bool keeps_removed_replicas = false);
+                    bool keeps_connected_managers = false);
+
+  // `delivery` handles the roster transfers, which are refused without it.
+  virtual void set_roster_delivery(RosterDelivery& delivery) = 0;
+  virtual std::shared_ptr<PeerConnection> dial_roster_transfer(const NodeId& node,
+                                                               const Endpoint& address) = 0;
 
   // For a rotation, which keeps the connections. The identity must stay the same. A failure changes
   // nothing.
@@ -52,7 +60,10 @@ class TlsTransport : public Transport {
   // Closes the connections of the revoked certificates, and sends `list` to the other peers, which
   // do the same.
   virtual void add_revocation_list(const RevocationList& list) = 0;
+  virtual bool is_revoked(const Certificate& ca_certificate,
+                          const SerialNumber& serial_number) const = 0;
   virtual bool is_own_certificate_revoked() const = 0;
+  virtual const SerialNumber& get_own_serial_number() const = 0;
 
   virtual Endpoint get_listen_endpoint() const = 0;
 

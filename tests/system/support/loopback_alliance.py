@@ -2,6 +2,7 @@
 
 import json
 import signal
+import tomllib
 from pathlib import Path
 
 from support.lab import BIN_DIRECTORY, CRASH_PATTERN, Manager, Node, run_program, wait_until
@@ -50,6 +51,39 @@ class Member:
         for node in self.nodes:
             if node.process.poll() is None:
                 node.process.send_signal(signal.SIGHUP)
+
+    def publish_entry(self):
+        """Signs a roster with the current member.toml, and installs it at this member."""
+        self.alliance.run(f"roster update {self.directory}/member.toml")
+        self.alliance.sign_roster()
+        self.run("roster install")
+
+    def rotate_ca(self):
+        """Follows docs/deployment.md. Every manager must be running."""
+        running_nodes = [node for node in self.nodes if node.process.poll() is None]
+
+        def reload_and_wait():
+            def list_counts():
+                return [node.read_log().count("reloaded the TLS files") for node in running_nodes]
+
+            expected_counts = [count + 1 for count in list_counts()]
+            self.reload()
+            wait_until(lambda: list_counts() == expected_counts)
+
+        def publish_and_wait():
+            self.publish_entry()
+            version = tomllib.loads((self.directory / "roster.toml").read_text())["version"]
+            for manager in self.alliance.list_managers():
+                wait_until(lambda: manager.get("/v1/status")["roster_version"] == version)
+
+        self.run("member rotate-keys")
+        reload_and_wait()
+        publish_and_wait()
+        self.run("certificate renew")
+        reload_and_wait()
+        self.run("member retire-keys")
+        publish_and_wait()
+        reload_and_wait()
 
     def _create_manager(self, replica, host):
         name = f"manager-{replica}" if replica else "manager"
