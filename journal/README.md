@@ -111,6 +111,7 @@ at its time; [docs/](../docs/architecture.md) describes the present. A supersede
 - [decision-quorum](decision-quorum.md): Revocations and closes under lost and full disks.
 - [event-log-growth](event-log-growth.md): The cost of a long event log.
 - [roster-and-pki](roster-and-pki.md): The roster, certificates, automatic installation and key rotation.
+- [rtr-client](rtr-client.md): Following RPKI caches without librtr.
 - [published-prefixes](published-prefixes.md): Prefixes that a member signs, and each host validates.
 - [certificate-revocation](certificate-revocation.md): Revoking one node's certificate.
 - [reference-shifts](reference-shifts.md): Relays that shift a query's time, and captures with a wrong clock.

@@ -353,6 +353,11 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Roster, certificates and onboarding
 
+- [The second RPKI cache took over only once](bug-second-rpki-cache-used-once.md)
+- [After one interrupted RTR transfer, no later one applied](bug-interrupted-rtr-transfer.md)
+- [An IPv6 prefix length above 128 in RTR aborted the manager](bug-rtr-prefix-length-aborts.md)
+- [An unreachable RPKI cache was shown as connected for two minutes](bug-silent-rpki-cache.md)
+- [A cache without any ROA ended all ROA protection](bug-empty-rpki-cache.md)
 - [With XDP, `member add-link` creates a link that cannot be limited](bug-add-link-skips-xdp.md)
 - [With TLS, the command line fails on the manager's host](bug-cli-fails-with-api-tls.md)
 - [`config check` passes a wrong API key](bug-config-check-ignores-api-key.md)
@@ -439,6 +444,8 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Tests and checkers
 
+- [A full disk failed CI, and the output did not say so](bug-full-disk-fails-ci.md)
+- [The XDP restart test depended on the time that a restart takes](bug-xdp-restart-test-timing.md)
 - [Console tests fail now and then](bug-browser-driver-port-race.md)
 - [The history checker excuses more than the promises do](bug-checker-exemptions.md)
 - [Tests were eased while the product stayed the same](bug-eased-tests.md)

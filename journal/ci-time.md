@@ -44,3 +44,16 @@ of the whole machine was 53 GiB. Each row starts when its build ends.
 
 clang-tidy 19 matches every check against the library headers too, and had become the last step to finish, after 1,088 s. One translation unit took 92 s, or 71 s without
 its costliest check, `performance-unnecessary-value-param`. Version 22 skips system headers: 28 s with every check, and 1,350 CPU seconds for the whole tree.
+
+## Real-time tests
+
+Priorities did not protect tests with deadlines. Unit tests of kernels had a nice value of 10 beside three builds, and with a warm compiler cache the sanitizers' system suites
+started while everything else ran. No priority covers the disk either. In each of three submissions, a full run failed one to three such tests.
+
+| Option | Assessment |
+|---|---|
+| Fixed CPU sets for the whole run | Not built. The builds would lose those CPUs, and still share the disk with the daemons' syncs |
+| Real-time tests after everything else | Not built. Most CPUs would idle while the simulation, which doubled with the second policy, could run |
+| **Real-time tests after the builds, on five eighths of the CPUs; the simulation on the rest** | Chosen. The simulation uses no disk |
+
+The priorities and the table above are those before this change.

@@ -52,6 +52,8 @@ every such lease before its cache had answered.
 
 ## librtr 0.8
 
+Superseded by [an own client](rtr-client.md).
+
 - Its status callback misses the end of every update after the first, so the client wraps the socket's own callback.
 - Its connect uses `select()`, which overflows above descriptor 1023. The client passes it a connected socket.
 - Debian's build prints each state change to `stderr`. The stream is replaced by one that logs those lines at the debug level.

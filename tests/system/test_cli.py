@@ -22,6 +22,13 @@ from support.packets import build_pcap, build_syn_frame
 from support.scenarios import VICTIM_ASN, make_alert, make_chain, make_clients, make_flood
 
 
+def test_error_that_cannot_be_printed_gives_status_1(tmp_path):
+    command = [BIN_DIRECTORY / "bifrost", "config", "check", tmp_path / "manager.toml"]
+    (tmp_path / "manager.toml").write_text("=")
+    with open("/dev/full", "w") as full_disk:
+        assert subprocess.run(command, stderr=full_disk).returncode == 1
+
+
 def test_incident_from_alert_to_closure(start_lab):
     lab = start_lab(make_approval_scenario())
     victim, ingress = lab.get_manager(VICTIM_ASN), lab.get_manager(VICTIM_ASN + 2)
