@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "api/list_filter.h"
+#include "catalog/alert.h"
 
 namespace bifrost {
 namespace {
@@ -31,6 +32,8 @@ std::vector<TokenConfig> read_tokens(const TomlTable& api) {
   for (const TomlTable& table : api.get_tables("tokens")) {
     TokenConfig token{{table.get_name("name"), read_role(table), read_scope(table)},
                       table.get_path("file")};
+    // The name is the actor of the token's changes, which must differ from the manager's own.
+    if (token.name == kSystemActor) token.name = "token:" + token.name;
     if (std::ranges::count(tokens, token.name, &TokenConfig::name) > 0) {
       table.reject_value("name", "another token has the same name");
     }

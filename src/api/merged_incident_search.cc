@@ -16,25 +16,29 @@ struct MergedIncidentSearch {
   IncidentIdsCallback on_done;
   int scan_count = 0;
 
-  void add_record(const wire::LeaseEvent& record) {
-    const auto& merged_ids = record.merged_incident_ids();
-    if (merged_ids.empty() || record.leases().empty() ||
-        incident_ids.size() > kMaxMergedIncidentIdCount) {
-      return;
-    }
-    const wire::LeaseStatus& lease = record.leases(0);
-    if (requester && requester->value != lease.requester_asn()) return;
-    const auto is_known = [this](const std::string& id) { return incident_ids.contains(id); };
-    if (!is_known(lease.incident_id()) && std::ranges::none_of(merged_ids, is_known)) return;
-    incident_ids.insert(lease.incident_id());
+  void add_merge(const std::string& id,
+                 const google::protobuf::RepeatedPtrField<std::string>& merged_ids) {
+    if (merged_ids.empty() || incident_ids.size() > kMaxMergedIncidentIdCount) return;
+    const auto is_known = [this](const std::string& each) { return incident_ids.contains(each); };
+    if (!is_known(id) && std::ranges::none_of(merged_ids, is_known)) return;
+    incident_ids.insert(id);
     incident_ids.insert(merged_ids.begin(), merged_ids.end());
+  }
+
+  void add_event(const wire::Event& event) {
+    if (!requester)
+      add_merge(event.incident().incident_id(), event.incident().closed().merged_incident_ids());
+    if (event.lease().leases().empty()) return;
+    const wire::LeaseStatus& lease = event.lease().leases(0);
+    if (!requester || requester->value == lease.requester_asn())
+      add_merge(lease.incident_id(), event.lease().merged_incident_ids());
   }
 };
 
-void scan_lease_records(ReplicatedLog& log, const std::shared_ptr<MergedIncidentSearch>& search) {
+void scan_merge_records(ReplicatedLog& log, const std::shared_ptr<MergedIncidentSearch>& search) {
   const size_t known_count = search->incident_ids.size();
   const auto add_event = [search](const wire::Event& event) {
-    search->add_record(event.lease());
+    search->add_event(event);
     return false;
   };
   log.read_backward(
@@ -42,7 +46,7 @@ void scan_lease_records(ReplicatedLog& log, const std::shared_ptr<MergedIncident
       [&log, search, known_count](const Result<std::vector<wire::Event>>& result) {
         if (!result) return search->on_done(tl::make_unexpected(result.error()));
         if (search->incident_ids.size() > known_count && ++search->scan_count < kMaxScanCount) {
-          return scan_lease_records(log, search);
+          return scan_merge_records(log, search);
         }
         search->on_done(std::move(search->incident_ids));
       });
@@ -52,7 +56,7 @@ void scan_lease_records(ReplicatedLog& log, const std::shared_ptr<MergedIncident
 
 void find_merged_incident_ids(ReplicatedLog& log, const std::string& incident_id,
                               std::optional<Asn> requester, IncidentIdsCallback on_done) {
-  scan_lease_records(log, std::make_shared<MergedIncidentSearch>(std::set{incident_id}, requester,
+  scan_merge_records(log, std::make_shared<MergedIncidentSearch>(std::set{incident_id}, requester,
                                                                  std::move(on_done)));
 }
 

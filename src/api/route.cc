@@ -32,6 +32,8 @@ Result<QueryParameters> read_query(const Route& route, std::string_view target) 
       return make_input_error("unknown query parameter {}; {} {} accepts [{}]", quote_text(name),
                               route.method, route.path, fmt::join(route.query_names, ", "));
     }
+    if (!is_valid_utf8(value))
+      return make_input_error("query parameter {} is {}; expected UTF-8", name, quote_text(value));
   }
   return query;
 }

@@ -40,6 +40,9 @@ void EventImporter::import_event(const wire::Event& event) {
     return;
   if (change.has_register_copies()) {
     for (const wire::Register& entry : change.register_copies().registers()) {
+      // The register may have been deleted, and its tombstone evicted. Otherwise it arrives by
+      // itself, from the nodes that have sent the later tombstones.
+      if (entry.time_us() < catalog_.get_deletion_time_us()) continue;
       if (entry.key().starts_with(kTargetKeyPrefix) || entry.key().starts_with(kIncidentKeyPrefix))
         registers_.merge_register(get_version(entry), {entry.key(), entry.value()});
     }
@@ -48,6 +51,7 @@ void EventImporter::import_event(const wire::Event& event) {
   const Version version = get_import_version(event);
   delete_ended_silences(change, is_detector(event.actor()) ? Version{} : version);
   const IncidentRecord* record = catalog_.find_record(change.incident_id());
+  if (record == nullptr && version.time_us < catalog_.get_expiry_time_us()) return;
   if (change.has_opened()) {
     if (record == nullptr) import_opening(event, version);
   } else if (record == nullptr) {

@@ -35,6 +35,10 @@ void extend_logical_time_range(const wire::Event& event, IncidentRecord& record)
     record.last_command_logical_time = std::max(record.last_command_logical_time, time);
 }
 
+uint64_t get_later_time_us(Version version, WallTime time) {
+  return std::max<uint64_t>(version.time_us, std::max<int64_t>(0, to_unix_ms(time)) * 1000);
+}
+
 constexpr Version kUnstoredVersion{UINT64_MAX};
 
 void add_final_state(Versioned<FindingsSnapshot> state, IncidentRecord& primary) {
@@ -49,6 +53,10 @@ void add_final_state(Versioned<FindingsSnapshot> state, IncidentRecord& primary)
 }
 
 }  // namespace
+
+uint64_t IncidentRecord::get_opening_time_us() const {
+  return get_later_time_us(alert->version, opened_at);
+}
 
 RegisterWrite encode_incident_register(const wire::IncidentRegister& value, Version version) {
   std::string name = "opening";
@@ -66,13 +74,23 @@ RegisterWrite encode_incident_register(const wire::IncidentRegister& value, Vers
 const IncidentRecord* IncidentCatalog::apply_incident_register(const wire::Register& change) {
   if (!change.has_value()) {
     const size_t start = std::string_view(kIncidentKeyPrefix).size();
-    remove_record(change.key().substr(start, change.key().find('/', start) - start));
+    const std::string id = change.key().substr(start, change.key().find('/', start) - start);
+    remove_record(id);
+    if (change.key().ends_with("/opening")) restored_ids_.erase(id);
+    expiry_time_us_ = std::max(expiry_time_us_, change.time_us());
     return nullptr;
   }
   wire::IncidentRegister value;
   if (!value.ParseFromString(change.value()) || !validate_name(value.incident_id())) return nullptr;
-  IncidentRecord& record = get_record(value.incident_id());
   const Version version = get_version(change);
+  if (value.has_opening() &&
+      is_behind_horizon(value.incident_id(),
+                        get_later_time_us(version, from_unix_ms(value.opening().unix_ms())))) {
+    remove_record(value.incident_id());
+    restored_ids_.insert(value.incident_id());
+    return nullptr;
+  }
+  IncidentRecord& record = get_record(value.incident_id());
   if (value.has_note()) {
     record.notes[value.note().id()] = value.note();
     return nullptr;
@@ -93,6 +111,8 @@ const IncidentRecord* IncidentCatalog::apply_incident_register(const wire::Regis
 }
 
 const TargetEntry* IncidentCatalog::apply_target_register(const wire::Register& change) {
+  if (!change.has_value())
+    target_deletion_time_us_ = std::max(target_deletion_time_us_, change.time_us());
   const TargetEntry* entry = target_table_.apply_register(change);
   if (entry == nullptr) return nullptr;
   const wire::TargetRegister::Alert& alert = entry->value.alert();
@@ -111,6 +131,25 @@ const TargetEntry* IncidentCatalog::apply_target_register(const wire::Register& 
   return entry;
 }
 
+void IncidentCatalog::apply_horizon_register(const wire::Register& change) {
+  wire::RetentionHorizon horizon;
+  if (!change.has_value() || !horizon.ParseFromString(change.value())) return;
+  horizon_time_us_ = change.time_us();
+  retained_ids_ = {horizon.retained_ids().begin(), horizon.retained_ids().end()};
+  std::vector<std::string> ids;
+  for (const auto& [id, record] : records_) {
+    if (record.alert) {
+      if (!is_behind_horizon(id, record.get_opening_time_us())) continue;
+      restored_ids_.insert(id);
+      ids.push_back(id);
+    } else if (!record.closure && record.last_logical_time != 0 &&
+               is_behind_horizon(id, record.last_logical_time * 1000)) {
+      ids.push_back(id);  // Only replayed events have created it.
+    }
+  }
+  for (const std::string& id : ids) remove_record(id);
+}
+
 void IncidentCatalog::apply_opening(const wire::IncidentRegister::Opening& opening, Version version,
                                     IncidentRecord& record) {
   const wire::IncidentEvent::Opened& opened = opening.alert();
@@ -119,6 +158,8 @@ void IncidentCatalog::apply_opening(const wire::IncidentRegister::Opening& openi
   if (record.alert) {
     open_ids_.erase({record.filter.destination, record.id});
     groups_.reset();
+  } else {
+    ++opened_record_count_;
   }
   record.alert = {version, std::move(*alert)};
   record.opened_at = from_unix_ms(opening.unix_ms());
@@ -157,6 +198,7 @@ void IncidentCatalog::apply_close(const wire::IncidentRegister::Close& close, Ve
 void IncidentCatalog::remove_record(const std::string& id) {
   const auto record = records_.extract(id);
   if (!record) return;
+  if (record.mapped().alert) --opened_record_count_;
   if (const auto& closure = record.mapped().closure) closings_.erase({closure->version, id});
   min_listed_version_.reset();
   // The remaining entries of the merged identifiers only say that they are closed.
@@ -173,6 +215,10 @@ void IncidentCatalog::apply_event(const wire::Event& event) {
   const Version version = event.sequence() == 0
                               ? kUnstoredVersion
                               : Version{get_order_time_us(event), event.writer_id()};
+  if (!records_.contains(change.incident_id()) &&
+      is_behind_horizon(change.incident_id(), version.time_us)) {
+    return;
+  }
   IncidentRecord& record = get_record(change.incident_id());
   if (event.sequence() != 0) extend_logical_time_range(event, record);
   if (change.has_closed()) {
@@ -221,17 +267,24 @@ void IncidentCatalog::remove_old_findings() {
 std::vector<std::string> IncidentCatalog::list_expired_ids() const {
   std::vector<std::string> ids;
   size_t later_count = closings_.size();
+  // Events and closes also create records for identifiers that have expired, so these do not count.
+  size_t kept_count = opened_record_count_ - open_ids_.size();
+  std::set<std::string_view> expired_ids;
+  const auto expire_record = [&](const std::string& id) {
+    if (!expired_ids.insert(id).second) return;
+    ids.push_back(id);
+    if (find_record(id) != nullptr) --kept_count;
+  };
   for (const std::string& id : closings_ | std::views::keys | std::views::values) {
-    if (--later_count == 0 ||
-        records_.size() <= open_ids_.size() + ids.size() + kMaxClosedRecordCount) {
-      break;
-    }
+    if (--later_count == 0 || kept_count <= kMaxClosedRecordCount) break;
     for (const std::string& merged_id : records_.at(id).closed_merged_ids) {
-      if (find_record(merged_id) != nullptr) ids.push_back(merged_id);
+      if (const IncidentRecord* merged = find_record(merged_id); merged && merged->closure)
+        expire_record(merged_id);
     }
     // A listed incident loses only its merged records.
-    if (later_count >= kMaxListedClosedIncidents) ids.push_back(id);
+    if (later_count >= kMaxListedClosedIncidents) expire_record(id);
   }
+  ids.insert(ids.end(), restored_ids_.begin(), restored_ids_.end());
   return ids;
 }
 

@@ -29,6 +29,7 @@
 namespace bifrost {
 
 inline constexpr const char* kIncidentKeyPrefix = "incident/";
+inline constexpr const char* kRetentionHorizonKey = "retention/incidents";
 
 // A further alert joins the incident without a record of its own.
 inline constexpr size_t kMaxMergedRecordCount = 2048;
@@ -104,6 +105,8 @@ struct IncidentRecord {
   std::optional<Versioned<Vector>> legacy_vector;
   std::optional<Versioned<wire::IncidentEvent::Profile>> legacy_profile;
 
+  // Requires `alert`. A client's version may be much older than its request.
+  uint64_t get_opening_time_us() const;
   TargetKey get_target_key() const { return {filter, sole_member}; }
   bool is_newer_than(Duration age, const Clock& clock) const {
     return std::chrono::abs(clock.wall_now() - opened_at) < age;
@@ -131,6 +134,8 @@ class IncidentCatalog {
   const IncidentRecord* apply_incident_register(const wire::Register& change);
   // Returns the new entry, or null.
   const TargetEntry* apply_target_register(const wire::Register& change);
+  // Removes the records that the wire::RetentionHorizon in `change` has passed.
+  void apply_horizon_register(const wire::Register& change);
   // Takes the findings of `event`. One without a sequence is not durable yet.
   void apply_event(const wire::Event& event);
 
@@ -194,8 +199,19 @@ class IncidentCatalog {
   const IncidentRecord* find_covering_incident(const Alert& alert) const;
   // True if the alerts that opened `primary` and its merged incidents were all refused.
   bool has_only_refused_alerts(const IncidentRecord& primary) const;
-  // Returns the identifiers that exceed kMaxClosedRecordCount, those of the oldest closes.
+  // Returns the identifiers that exceed kMaxClosedRecordCount, those of the oldest closes, and
+  // those behind the horizon that an old disk or event has restored.
   std::vector<std::string> list_expired_ids() const;
+  // True if the horizon has passed an identifier that was in use at `time_us`.
+  bool is_behind_horizon(const std::string& id, uint64_t time_us) const {
+    return time_us <= horizon_time_us_ && !retained_ids_.contains(id);
+  }
+  uint64_t get_horizon_time_us() const { return horizon_time_us_; }
+  // The highest version among the tombstones of identifiers, and among those of targets too.
+  uint64_t get_expiry_time_us() const { return expiry_time_us_; }
+  uint64_t get_deletion_time_us() const {
+    return std::max(expiry_time_us_, target_deletion_time_us_);
+  }
 
   // Returns the latest alert for the destination of `record` that it covers, or null.
   const TargetEntry* find_latest_alert(const IncidentRecord& record) const;
@@ -271,6 +287,12 @@ class IncidentCatalog {
   // The closed primaries, and the version of the oldest one that keeps its findings.
   std::map<std::pair<Version, std::string>, const IncidentRecord*> closings_;
   mutable std::optional<Version> min_listed_version_;  // Filled on first use.
+  size_t opened_record_count_ = 0;  // Of the records with an `alert`, open or closed.
+  uint64_t expiry_time_us_ = 0;
+  uint64_t target_deletion_time_us_ = 0;
+  uint64_t horizon_time_us_ = 0;  // 0 for none.
+  std::set<std::string> retained_ids_;
+  std::set<std::string> restored_ids_;  // They are behind the horizon, but have a register.
   bool is_history_verified_ = false;
   // Records affect each other only if their destinations overlap, so a change regroups only those.
   mutable std::optional<Groups> groups_;

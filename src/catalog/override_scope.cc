@@ -9,9 +9,14 @@ bool is_udp_part(Vector vector) {
 }
 
 bool applies_to_rule(const wire::IncidentEvent::LinkOverride& choice, const TrafficFilter& rule) {
+  // A rule for more traffic spares a lifted link, and passes at least an overridden rate.
+  const bool applies_to_wider_rule =
+      choice.mode() == wire::IncidentEvent::LinkOverride::MODE_LIFTED ||
+      choice.mode() == wire::IncidentEvent::LinkOverride::MODE_AUTOMATIC;
   if (choice.vector() != wire::VECTOR_ANY && rule.vector != wire::VECTOR_ANY &&
       choice.vector() != rule.vector &&
-      (choice.vector() != wire::VECTOR_UDP || !is_udp_part(rule.vector))) {
+      !(choice.vector() == wire::VECTOR_UDP && is_udp_part(rule.vector)) &&
+      !(applies_to_wider_rule && rule.vector == wire::VECTOR_UDP && is_udp_part(choice.vector()))) {
     return false;
   }
   if (!choice.has_scope()) return true;

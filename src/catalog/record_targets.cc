@@ -75,6 +75,7 @@ bool IncidentCatalog::lacks_record(const TargetEntry& alert) const {
   const TrafficFilter& filter = alert.target.filter;
   const auto known = records_.find(alert.value.alert().incident_id());
   return (known == records_.end() || (!known->second.alert && !known->second.closure)) &&
+         !is_behind_horizon(alert.value.alert().incident_id(), alert.version.time_us) &&
          !target_table_.is_ended(filter, alert.version) && !is_ended_by_repeated_close(alert) &&
          std::ranges::none_of(list_enclosing_records(filter.destination),
                               [&](const IncidentRecord* record) {
@@ -110,7 +111,8 @@ TargetTable::Entries IncidentCatalog::list_settings(const IncidentRecord& record
                                                     RegisterKind kind) const {
   TargetTable::Entries settings = target_table_.list_overlapping(kind, record.filter.destination);
   std::erase_if(settings, [&](const TargetEntry* setting) {
-    return !overlaps_target(setting->target.filter, record.filter) ||
+    const TrafficFilter& scope = setting->target.filter;
+    return !(overlaps_target(scope, record.filter) || intersects_by_vector(scope, record.filter)) ||
            !is_in_effect(*setting, record);
   });
   return settings;

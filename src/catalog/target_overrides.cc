@@ -25,8 +25,9 @@ bool replaces_override(const TargetEntry& later, const TargetEntry& earlier,
   }
   if (earlier_scope.destination.contains(filter.destination))
     earlier_scope.destination = filter.destination;
-  if (earlier_scope.vector == wire::VECTOR_ANY) earlier_scope.vector = filter.vector;
-  return covers_target(scope, earlier_scope);
+  if (contains({filter.destination, earlier_scope.vector}, {filter.destination, filter.vector}))
+    earlier_scope.vector = filter.vector;
+  return contains(scope, earlier_scope);
 }
 
 LinkOverride get_scoped_choice(const TargetEntry& setting) {
@@ -83,7 +84,9 @@ std::vector<LinkOverride> resolve_link_overrides(const TrafficFilter& filter,
     traffic.vector = choice.vector();
     const auto [known, is_new] = choices.try_emplace({get_link_key(choice), traffic}, choice);
     LinkOverride& result = known->second;
-    const bool is_enclosing = scope.destination.contains(destination);
+    // The choice of another vector's incident orders no limit for this one.
+    const bool is_enclosing =
+        scope.destination.contains(destination) && overlaps_target(scope, filter);
     // A choice for one port does not end the lift of another.
     if (result.mode() == LinkOverride::MODE_LIFTED && !covers_target(scope, filter)) continue;
     if (is_enclosing || choice.mode() == LinkOverride::MODE_LIFTED) {

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "catalog/alert.h"
-#include "packet/filter_algebra.h"
 
 namespace bifrost {
 namespace {
@@ -46,21 +45,6 @@ std::string get_register_name(const wire::TargetRegister& value) {
 
 }  // namespace
 
-bool covers_target(const TrafficFilter& outer, const TrafficFilter& inner) {
-  if ((outer.vector != wire::VECTOR_ANY && outer.vector != inner.vector) ||
-      !outer.destination.contains(inner.destination)) {
-    return false;
-  }
-  // Grouping compares every pair of nested targets, and most have no further condition.
-  return outer == TrafficFilter{outer.destination, outer.vector} || contains(outer, inner);
-}
-
-bool overlaps_target(const TrafficFilter& first, const TrafficFilter& second) {
-  return (first.vector == second.vector || first.vector == wire::VECTOR_ANY ||
-          second.vector == wire::VECTOR_ANY) &&
-         intersects(first, second);
-}
-
 RegisterWrite encode_target_register(const TargetKey& target, wire::TargetRegister value) {
   *value.mutable_filter() = to_wire(target.filter);
   value.set_sole_member_asn(target.sole_member.value_or(Asn{}).value);
@@ -79,6 +63,9 @@ const TargetEntry* TargetTable::apply_register(const wire::Register& change) {
   const Result<TrafficFilter> filter = from_wire(entry.value.filter());
   if (!filter) return nullptr;
   entry.target.filter = *filter;
+  // An earlier release has stored times that wrapped around.
+  if (entry.value.close().ended_alert_time_us() > INT64_MAX)
+    entry.value.mutable_close()->set_ended_alert_time_us(entry.version.time_us);
   if (const uint32_t asn = entry.value.sole_member_asn()) entry.target.sole_member = Asn{asn};
   const TargetEntry& stored = entries_[change.key()] = std::move(entry);
   index_[{get_register_kind(stored.value), filter->destination, stored.key}] = &stored;

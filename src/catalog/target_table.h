@@ -7,19 +7,15 @@
 #include <string>
 #include <vector>
 
+#include "common/clock.h"
 #include "common/identifiers.h"
 #include "common/register_store.h"
-#include "packet/traffic_filter.h"
+#include "packet/filter_algebra.h"
 #include "proto/target.pb.h"
 
 namespace bifrost {
 
 inline constexpr const char* kTargetKeyPrefix = "target/";
-
-// Targets are grouped by the names of their vectors, so a udp target neither covers nor overlaps a
-// dns_response one.
-bool covers_target(const TrafficFilter& outer, const TrafficFilter& inner);
-bool overlaps_target(const TrafficFilter& first, const TrafficFilter& second);
 
 struct TargetKey {
   TrafficFilter filter;
@@ -29,6 +25,10 @@ struct TargetKey {
 
 // Completes `value` with `target`, and derives the register's key from both.
 RegisterWrite encode_target_register(const TargetKey& target, wire::TargetRegister value);
+
+inline WallTime get_silence_end_time(const wire::TargetRegister::Silence& timed_silence) {
+  return from_unix_ms(timed_silence.unix_ms()) + 1s * timed_silence.duration_s();
+}
 
 enum class RegisterKind : uint8_t { kAlert, kClose, kRate, kOverride, kSilence };
 

@@ -126,10 +126,24 @@ OptionalRate sum_host_rates(const RateTarget& aggregate, const RatesByDestinatio
 ToleratedRates resolve_tolerated_rates(const RateTarget& target,
                                        const TargetTable::Entries& settings) {
   const Prefix& destination = target.filter.destination;
-  const RatesByDestination rates = list_effective_rates(settings);
+  TargetTable::Entries own_vector_settings;
+  TargetTable::Entries narrower_vector_settings;
+  for (const TargetEntry* setting : settings) {
+    if (overlaps_target(setting->target.filter, target.filter)) {
+      own_vector_settings.push_back(setting);
+    } else if (intersects_as_wider(target.filter, setting->target.filter)) {
+      narrower_vector_settings.push_back(setting);
+    }
+  }
+  const RatesByDestination rates = list_effective_rates(own_vector_settings);
   OptionalRate rate = find_covering_update(target.filter, settings);
   OptionalRate enclosing_rate;
   std::vector<RankedRate> foreign_rates;  // Inside the destination, but of other incidents.
+  for (const auto& [scope, group] : list_effective_rates(narrower_vector_settings)) {
+    if (destination.contains(scope))
+      std::ranges::transform(group, std::back_inserter(foreign_rates),
+                             [](const TargetEntry* setting) { return rank_inner_rate(*setting); });
+  }
   std::map<Vector, PacketRate> vector_rates;
   for (const auto& [scope, group] : rates) {
     if (scope == destination) keep_highest_rank(rate, sum_rates(group));

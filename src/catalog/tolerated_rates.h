@@ -29,7 +29,7 @@ struct ToleratedRates {
   std::map<Vector, PacketRate> vector_rates;  // The parts of `rate`, if it sums several vectors.
 };
 
-// `settings` are the rate registers in effect whose targets overlap `target`.
+// `settings` are the rate registers in effect whose traffic overlaps that of `target`.
 ToleratedRates resolve_tolerated_rates(const RateTarget& target,
                                        const TargetTable::Entries& settings);
 

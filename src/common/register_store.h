@@ -84,6 +84,8 @@ class RegisterStore {
   // False from the start of the process until it has read enough other nodes, because its disk may
   // be old or empty. It serves meanwhile, but counts toward no quorum.
   virtual bool is_caught_up() const = 0;
+  // True if this node and the responsive ones can confirm a write.
+  virtual bool has_quorum() const = 0;
 
   // Returns a version above every known one and every earlier result, and not before the wall time.
   virtual Version create_version() = 0;
@@ -91,6 +93,7 @@ class RegisterStore {
   // create_version().
   virtual Result<> check_version(Version version) const = 0;
 
+  // Fails with kInvalidArgument if a key is not UTF-8, because no node could parse its register.
   // Sets each key to its value at `version`. Returns kConflict, changes nothing and never calls
   // `on_done` if one of them has a higher version, or this version with another value. Otherwise
   // the subscribers see the write during the call, whatever the state of disks and other nodes.

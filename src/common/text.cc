@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/trim.hpp>
+#include <boost/locale/utf.hpp>
 #include <charconv>
 
 namespace bifrost {
@@ -24,6 +25,14 @@ std::optional<uint64_t> parse_unsigned(std::string_view text, uint64_t max_value
   const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
   if (error != std::errc() || end != text.end() || value > max_value) return std::nullopt;
   return value;
+}
+
+bool is_valid_utf8(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  for (const auto* next = text.begin(); next != text.end();) {
+    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(next, text.end()))) return false;
+  }
+  return true;
 }
 
 std::string quote_text(std::string_view text) {

@@ -65,6 +65,11 @@ std::vector<wire::Decision> DecisionKeeper::apply_request(const std::string& man
   return new_decisions;
 }
 
+void DecisionKeeper::handle_isolation() {
+  reported_managers_.clear();
+  has_all_histories_ = is_complete_ = false;
+}
+
 void DecisionKeeper::record_unstored_decisions(const wire::EnforcerRequest& request) {
   for (const wire::Decision& decision : request.decisions()) {
     if (needs_replacement_) return;

@@ -35,6 +35,8 @@ class DecisionKeeper {
   // Applies the decisions of `request`. Returns the new ones that the managers need.
   std::vector<wire::Decision> apply_request(const std::string& manager_name,
                                             const wire::EnforcerRequest& request);
+  // No manager is connected, so they may acknowledge a revocation without this enforcer.
+  void handle_isolation();
   // The operators' decisions and the local member's closed incidents.
   std::vector<wire::Decision> list_shared_decisions() const;
   bool has_last_write_failed() const { return has_last_write_failed_; }

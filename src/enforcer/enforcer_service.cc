@@ -70,6 +70,11 @@ EnforcerService::EnforcerService(EventLoop& loop, Transport& transport, DataPlan
   transport_.add_connection_handler([this](const NodeId& peer, bool is_connected) {
     if (peer.role != Role::kManager || peer.asn != transport_.get_local_node().asn) return;
     managers_.erase(peer);
+    const auto is_responsive = [this](const auto& manager) {
+      const auto status = transport_.get_peer_status(manager.first);
+      return status && status->is_responsive;
+    };
+    if (std::ranges::none_of(managers_, is_responsive)) keeper_.handle_isolation();
     if (is_connected) managers_.try_emplace(peer);
     process_changes();
   });
@@ -147,8 +152,19 @@ void EnforcerService::confirm_storage(const NodeId& manager, uint64_t command_id
 
 EnforcerService::CommandOutcome EnforcerService::execute_command(const wire::LeaseCommand& command,
                                                                  TimePoint now) {
+  const Asn requester{command.requester_asn()};
+  settings_versions_.raise_version(requester, command.settings_version());
+  const bool is_outdated = settings_versions_.is_outdated(requester, command.settings_version());
+  if (is_outdated) {
+    static FaultCounter counter("outdated_orders_total",
+                                "Orders from a replica that lacked a confirmed setting");
+    counter.record(loop_, "a replica of {} lacks a confirmed setting, so it only extends leases",
+                   requester);
+  }
   if (command.is_barrier()) return {};
-  if (command.has_grant()) return grant_lease(command.grant(), now);
+  if (command.has_grant()) return grant_lease(command.grant(), is_outdated, now);
+  if (command.has_withdrawal() && is_outdated)
+    return {mark_outdated(make_refusal(command.withdrawal().lease_id(), wire::REFUSAL_NONE, ""))};
   if (command.has_withdrawal()) return withdraw_lease(command.withdrawal(), now);
   if (command.has_termination()) {
     const auto& termination = command.termination();
@@ -183,6 +199,7 @@ EnforcerService::CommandOutcome EnforcerService::execute_command(const wire::Lea
 }
 
 EnforcerService::CommandOutcome EnforcerService::grant_lease(const wire::LeaseCommand::Grant& grant,
+                                                             bool has_outdated_settings,
                                                              TimePoint now) {
   const Result<Lease> lease = from_wire(grant.lease());
   if (!lease) return {make_refusal("", wire::REFUSAL_INVALID, lease.error().message)};
@@ -195,6 +212,7 @@ EnforcerService::CommandOutcome EnforcerService::grant_lease(const wire::LeaseCo
                        .mode = grant.mode(),
                        .max_requester_rules = grant.max_requester_rules(),
                        .latest_alert = from_wire(grant.latest_alert())};
+  validated.has_outdated_settings = has_outdated_settings;
   validated.lease.peer_scope = from_wire(grant.peer_scope());
   add_merged_ids(validated.lease, grant.merged_incident_ids());
   validated.replaceable_lease_ids.assign(grant.replaceable_lease_ids().begin(),

@@ -17,6 +17,7 @@
 #include "lease/final_drop_counts.h"
 #include "lease/lease_table.h"
 #include "lease/nonce.h"
+#include "lease/settings_version_table.h"
 
 namespace bifrost {
 
@@ -71,7 +72,8 @@ class EnforcerService {
 
   void handle_request(const NodeId& sender, const wire::EnforcerRequest& request);
   CommandOutcome execute_command(const wire::LeaseCommand& command, TimePoint now);
-  CommandOutcome grant_lease(const wire::LeaseCommand::Grant& grant, TimePoint now);
+  CommandOutcome grant_lease(const wire::LeaseCommand::Grant& grant, bool has_outdated_settings,
+                             TimePoint now);
   void expire_leases(TimePoint now);
   void hold_grant(LeaseGrant& grant);
   void release_held_grants(TimePoint now);
@@ -103,6 +105,7 @@ class EnforcerService {
   LeaseTable table_;
   DecisionKeeper keeper_{loop_, transport_.get_local_node().asn, table_,
                          [this] { schedule_processing(); }};
+  SettingsVersionTable settings_versions_;
   std::vector<wire::Decision> unsent_decisions_;
   // Grants that await approval only because the decisions may be incomplete, by lease id.
   std::map<std::string, LeaseGrant> held_grants_;

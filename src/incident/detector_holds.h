@@ -16,10 +16,6 @@
 
 namespace bifrost {
 
-inline WallTime get_silence_end_time(const wire::TargetRegister::Silence& timed_silence) {
-  return from_unix_ms(timed_silence.unix_ms()) + 1s * timed_silence.duration_s();
-}
-
 class DetectorHolds {
  public:
   // The references must outlive the holds.

@@ -412,7 +412,8 @@ RoundRequest IncidentDriver::build_request(bool has_priority) const {
   std::ranges::copy(aggregate_scope_.list_counted_filters(), std::back_inserter(optional_filters));
   return {.incident_id = lease_controller_.get_incident_id(),
           .priority = has_priority ? wire::PRIORITY_FIRST_ROUND : wire::PRIORITY_LATER_ROUND,
-          .filters = select_counted_filters(observations_, optional_filters)};
+          .filters = select_counted_filters(observations_, optional_filters),
+          .settings_version = lease_controller_.find_query_settings_version()};
 }
 
 void IncidentDriver::record_round_start(SampleStream& stream) {

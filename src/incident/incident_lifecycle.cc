@@ -166,7 +166,8 @@ void IncidentLifecycle::close_incident(const IncidentRecord& primary, const std:
                                      *event.mutable_closed());
     }
     // An alert that another replica has dated within the clock skew may be the later command.
-    ended_time_us = std::max<uint64_t>(ended_time_us, version.time_us - kMaxClockSkew / 1us);
+    constexpr uint64_t kMaxSkewUs = kMaxClockSkew / 1us;
+    ended_time_us = std::max(ended_time_us, std::max(version.time_us, kMaxSkewUs) - kMaxSkewUs);
     operator_close_time_ = loop_.now();
   }
   if (const TargetEntry* previous = catalog_.get_target_table().find_close({primary.filter}))

@@ -43,7 +43,7 @@ IncidentService::IncidentService(EventLoop& loop, Transport& transport, Register
       renewal_batcher_(loop, requester),
       supervisor_({loop, roster, requester, probes, transport.get_local_node().asn,
                    &count_receiver_, &renewal_batcher_},
-                  transport, log, catalog_,
+                  transport, log, catalog_, store_.get_settings_versions(),
                   [this] {
                     alerts_.schedule_replies();
                     if (supervisor_.has_final_counts()) schedule_update(kUpdateInterval);
@@ -142,7 +142,8 @@ Result<> IncidentService::apply_rate(const std::string& id, std::optional<Packet
   BIFROST_ASSIGN(const IncidentRecord* incident, find_open_incident(id, version));
   for (const TargetEntry* other : catalog_.list_settings(*incident, RegisterKind::kRate)) {
     if (version && other->version > *version && !other->value.has_webhook_rate() &&
-        other->target.filter.destination == incident->filter.destination) {
+        other->target.filter.destination == incident->filter.destination &&
+        overlaps_target(other->target.filter, incident->filter)) {
       return make_changed_error(*incident);
     }
   }

@@ -51,6 +51,7 @@ struct IncidentSettings {
   std::vector<wire::IncidentEvent::LinkOverride> link_overrides;
   std::vector<wire::IncidentEvent::LinkOverride> request_overrides;  // With `selects_requests`.
   bool may_lack_override = false;  // Another replica may have acknowledged one.
+  wire::SettingsVersion settings_version;
   // For an aggregate: the sorted destinations of the alerts to whose drivers it may leave a flood.
   std::vector<Prefix> hosts;
   // For an aggregate of all members: those that lack the capacity for another target's rule.

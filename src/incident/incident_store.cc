@@ -1,22 +1,16 @@
 #include "incident/incident_store.h"
 
-#include <ranges>
-
 #include "common/text.h"
 
 namespace bifrost {
-namespace {
-
-// An alert and a close for each closed identifier that is kept.
-constexpr size_t kMaxClosedTargetRegisterCount = 2 * kMaxClosedRecordCount;
-// Spreads the cost of a search for the oldest ones.
-constexpr size_t kTargetPruningStepCount = 1024;
-
-}  // namespace
 
 IncidentStore::IncidentStore(EventLoop& loop, RegisterStore& registers, EventLog& log,
                              Handlers handlers)
     : loop_(loop), registers_(registers), log_(log), handlers_(std::move(handlers)) {
+  registers.subscribe(kRetentionHorizonKey, [this](std::span<const wire::Register> changes) {
+    catalog_.apply_horizon_register(changes.back());
+    handlers_.on_record_change();
+  });
   registers.subscribe(kIncidentKeyPrefix, [this](std::span<const wire::Register> changes) {
     std::set<std::string> closed_ids;
     for (const wire::Register& change : changes) {
@@ -32,6 +26,7 @@ IncidentStore::IncidentStore(EventLoop& loop, RegisterStore& registers, EventLog
   registers.subscribe(kTargetKeyPrefix, [this](std::span<const wire::Register> changes) {
     for (const wire::Register& change : changes) {
       expect_event(change);
+      settings_versions_.record_change(change.key(), is_writing_);
       handlers_.on_target_register(change.key(), catalog_.apply_target_register(change));
     }
   });
@@ -177,39 +172,6 @@ void IncidentStore::confirm_changes(std::function<void(Result<Durability>)> on_d
     replies->outcome = std::move(outcome);
     finish();
   });
-}
-
-void IncidentStore::delete_old_registers() {
-  for (const std::string& id : catalog_.list_expired_ids()) {
-    const std::string prefix = kIncidentKeyPrefix + id + "/";
-    std::vector<std::pair<std::string, Version>> expired;
-    for (auto next = registers_.get_registers().lower_bound(prefix);
-         next != registers_.get_registers().end() && next->first.starts_with(prefix); ++next) {
-      if (next->second.has_value()) expired.emplace_back(next->first, get_version(next->second));
-    }
-    // An opening without its close would be an open incident.
-    for (const auto& [key, version] : expired | std::views::reverse)
-      delete_register(registers_, key, version);
-  }
-  delete_old_target_registers();
-}
-
-// A close is newer than the alerts that it has ended, so it outlasts them.
-void IncidentStore::delete_old_target_registers() {
-  const auto& entries = catalog_.get_target_table().get_entries();
-  if (entries.size() <= std::max(kMaxClosedTargetRegisterCount, next_pruning_size_)) return;
-  std::set<Prefix> open_destinations;
-  for (const IncidentRecord* record : catalog_.get_open_records())
-    open_destinations.insert(record->filter.destination);
-  std::vector<std::pair<Version, std::string>> closed;
-  for (const auto& [key, entry] : entries) {
-    if (!open_destinations.contains(entry.target.filter.destination))
-      closed.emplace_back(entry.version, key);
-  }
-  std::ranges::sort(closed, std::greater<>{});
-  for (const auto& [version, key] : closed | std::views::drop(kMaxClosedTargetRegisterCount))
-    delete_register(registers_, key, version);
-  next_pruning_size_ = entries.size() + kTargetPruningStepCount;
 }
 
 }  // namespace bifrost

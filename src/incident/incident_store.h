@@ -7,7 +7,9 @@
 
 #include "catalog/audit_restorer.h"
 #include "catalog/event_importer.h"
+#include "catalog/incident_retention.h"
 #include "catalog/register_writes.h"
+#include "catalog/settings_version_tracker.h"
 #include "common/event_loop.h"
 
 namespace bifrost {
@@ -67,7 +69,8 @@ class IncidentStore {
                        std::optional<Duration> timeout = {});
 
   // Call periodically. Bounds the registers of closed incidents.
-  void delete_old_registers();
+  void delete_old_registers() { retention_.delete_old_registers(); }
+  SettingsVersionTracker& get_settings_versions() { return settings_versions_; }
 
  private:
   struct PendingAppend {
@@ -78,7 +81,6 @@ class IncidentStore {
   void count_copies(EventLog::AppendCallback on_done);
   wire::Event make_event(wire::IncidentEvent change, const std::string& actor) const;
   void expect_event(const wire::Register& change);
-  void delete_old_target_registers();
 
   EventLoop& loop_;
   RegisterStore& registers_;
@@ -87,10 +89,11 @@ class IncidentStore {
   IncidentCatalog catalog_;
   EventImporter importer_{registers_, catalog_};
   AuditRestorer restorer_{loop_, registers_, log_, catalog_, handlers_.restores_audit_records};
+  IncidentRetention retention_{loop_, registers_, log_, catalog_};
+  SettingsVersionTracker settings_versions_{registers_, catalog_.get_target_table()};
   std::shared_ptr<PendingAppend> latest_append_;  // Null once a confirmation has used it.
   bool is_importing_ = false;
   bool is_writing_ = false;
-  size_t next_pruning_size_ = 0;  // Of the target table.
 };
 
 }  // namespace bifrost

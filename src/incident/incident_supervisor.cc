@@ -30,12 +30,14 @@ constexpr Duration kHandoverDuration = 10s;
 
 IncidentSupervisor::IncidentSupervisor(const DriverEnvironment& environment, Transport& transport,
                                        const EventLog& log, const IncidentCatalog& catalog,
+                                       SettingsVersionTracker& settings_versions,
                                        std::function<void()> on_findings)
     : environment_(environment),
       loop_(environment.loop),
       transport_(transport),
       log_(log),
       catalog_(catalog),
+      settings_versions_(settings_versions),
       on_findings_(std::move(on_findings)),
       replica_set_(transport, environment.roster),
       closer_(loop_, environment.requester,
@@ -196,8 +198,11 @@ void IncidentSupervisor::withdraw_limits(const IncidentRecord& closed_record,
   }
   std::optional<TimedFilter> operator_close;
   const IncidentRecord* primary = catalog_.find_primary(id);
-  // The members would take an incident that the operator has left open for a duplicate.
-  const auto is_covered = [&](const IncidentRecord* record) { return primary->covers(*record); };
+  // The members would take an incident that the operator has left open for a duplicate. Those up to
+  // protocol revision 3 compare packets instead of targets.
+  const auto is_covered = [&](const IncidentRecord* record) {
+    return contains(primary->filter, record->filter);
+  };
   if (operator_close_time && primary != nullptr && !primary->sole_member &&
       std::ranges::none_of(catalog_.get_open_records(), is_covered)) {
     operator_close = {primary->filter, *operator_close_time};
@@ -346,6 +351,7 @@ IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incide
   IncidentSettings settings = settings_builder_.build_settings(incident);
   settings.latest_alert_time = find_latest_alert_time(incident);
   settings.may_lack_override = log_.get_state() != HistoryState::kCurrent;
+  settings.settings_version = settings_versions_.build_version(incident);
   return settings;
 }
 

@@ -7,6 +7,7 @@
 
 #include "catalog/incident_catalog.h"
 #include "catalog/prefix_settings.h"
+#include "catalog/settings_version_tracker.h"
 #include "common/event_log.h"
 #include "incident/findings/findings_recorder.h"
 #include "incident/incident_closer.h"
@@ -20,7 +21,7 @@ class IncidentSupervisor {
   // `on_findings` runs when the findings of a local driver or of a closed incident have changed.
   IncidentSupervisor(const DriverEnvironment& environment, Transport& transport,
                      const EventLog& log, const IncidentCatalog& catalog,
-                     std::function<void()> on_findings);
+                     SettingsVersionTracker& settings_versions, std::function<void()> on_findings);
 
   void set_prefix_settings(std::vector<PrefixSettings> entries,
                            wire::VerdictPolicy verdict_policy) {
@@ -83,6 +84,7 @@ class IncidentSupervisor {
   Transport& transport_;
   const EventLog& log_;
   const IncidentCatalog& catalog_;
+  SettingsVersionTracker& settings_versions_;
   std::function<void()> on_findings_;
   ReplicaSet replica_set_;
   IncidentCloser closer_;

@@ -325,7 +325,7 @@ bool DecisionTable::has_close_after(Asn requester, const TimedFilter& alert) con
                              [&](const Incident& incident) {
                                const TimedFilter& close = *closed_incidents_.at(incident);
                                return incident.first == requester && close.time > alert.time &&
-                                      bifrost::contains(close.filter, alert.filter);
+                                      covers_target(close.filter, alert.filter);
                              });
 }
 

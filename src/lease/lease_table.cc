@@ -9,6 +9,7 @@
 #include "common/protocol_limits.h"
 #include "lease/lease_annotation.h"
 #include "lease/rule_merging.h"
+#include "lease/settings_version_table.h"
 
 namespace bifrost {
 namespace {
@@ -76,6 +77,17 @@ std::optional<wire::LeaseStatus> LeaseTable::apply_grant(const LeaseGrant& grant
       std::min(grant.lifetime, get_max_lease_lifetime(options_.removal_delay));
   if (nonce_time <= now - std::min(kNonceLifetime, lifetime)) {
     return make_refusal(lease, wire::REFUSAL_STALE_NONCE, "the nonce has expired");
+  }
+
+  if (grant.has_outdated_settings) {
+    const auto existing = entries_.find(lease.id);
+    if (existing == entries_.end()) {
+      const auto decided = get_final_status(lease, decisions_.get_verdict(lease, now));
+      return decided ? decided : mark_outdated(to_wire(lease, wire::LEASE_STATE_REFUSED));
+    }
+    Entry extended = existing->second;
+    extended.expiry = std::max(extended.expiry, nonce_time + lifetime);
+    return admit_entry(std::move(extended), now);
   }
 
   Entry entry{lease, grant.mode, {}, nonce_time, nonce_time, nonce_time + lifetime};

@@ -50,6 +50,7 @@ struct LeaseGrant {
   // A missing revocation may have replaced the approvals that the table has.
   bool needs_new_approval = false;
   uint64_t reported_revocation_id = 0;  // See wire::Order.
+  bool has_outdated_settings = false;   // It may only extend a lease. See wire::SettingsVersion.
 };
 
 struct LeaseChange {

@@ -6,6 +6,7 @@
 #include "lease/collect_results.h"
 #include "lease/limit_checks.h"
 #include "lease/policy_enforcement.h"
+#include "lease/settings_version_table.h"
 #include "lease/shared_prefixes.h"
 
 namespace bifrost {
@@ -69,6 +70,7 @@ void LimitHandler::handle_limit(const IncomingRequest& request, const wire::Limi
   if (!enforcers_.list_previous_holders(lease->id).empty()) moving_lease_ids_.insert(lease->id);
 
   wire::LeaseCommand command;
+  set_settings_version(request.origin, order.settings_version(), command);
   command.mutable_grant()->set_nonce(nonce);
   command.mutable_grant()->set_lifetime_ms(limit.lifetime_ms());
   command.mutable_grant()->set_revocation_id(order.revocation_id());
@@ -206,6 +208,7 @@ void LimitHandler::grant_lease(const Lease& lease, wire::LeaseCommand command,
 void LimitHandler::withdraw_lease(const IncomingRequest& request, const std::string& lease_id,
                                   StatusCallback on_done) {
   wire::LeaseCommand command;
+  set_settings_version(request.origin, request.request->order().settings_version(), command);
   command.mutable_withdrawal()->set_lease_id(lease_id);
   command.mutable_withdrawal()->set_requester_asn(request.origin.value);
   command.mutable_withdrawal()->set_nonce(request.request->order().nonce());

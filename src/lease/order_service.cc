@@ -57,6 +57,7 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
           .on_connected =
               [this] {
                 enforcer_connection_time_ = loop_.now();
+                sent_settings_versions_ = {};
                 complete_restored_leases();
                 terminate_forbidden_leases();
               },
@@ -103,9 +104,23 @@ void OrderService::handle_order(const IncomingRequest& request, ReplyFunction re
   }
   if (!order.further_orders().empty()) return handle_batch(request, std::move(reply));
   if (order.close_incident()) return close_incident(request, reply);
+  record_settings_version(request.origin, order.settings_version());
   if (waiting_orders_.size() >= kMaxWaitingOrderCount) return reply(make_busy_answer());
   waiting_orders_.emplace_back(request, std::move(reply));
   if (waiting_orders_.size() == 1) process_waiting_orders(loop_.now() + kCatchUpTimeout);
+}
+
+void OrderService::record_settings_version(Asn requester, const wire::SettingsVersion& version) {
+  if (!sent_settings_versions_.raise_version(requester, version)) return;
+  wire::LeaseCommand command;
+  command.set_is_barrier(true);
+  set_settings_version(requester, version, command);
+  for (const EnforcerView& enforcer : list_enforcers()) {
+    enforcers_->send_command(enforcer.name, command,
+                             [this](const EnforcerPool::CommandResult& result) {
+                               if (!result) sent_settings_versions_ = {};
+                             });
+  }
 }
 
 // An invalid order gets an empty answer, so that it does not affect the others.

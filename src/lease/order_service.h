@@ -18,6 +18,7 @@
 #include "lease/merge_index.h"
 #include "lease/policy.h"
 #include "lease/redundant_grant_index.h"
+#include "lease/settings_version_table.h"
 #include "roster/roster.h"
 #include "trace/probe_client.h"
 #include "trace/request_handler.h"
@@ -41,6 +42,8 @@ class OrderService {
   ~OrderService();
 
   void handle_order(const IncomingRequest& request, ReplyFunction reply);
+  // Passes a new version with a quorum on to the enforcers. Ignores any other.
+  void record_settings_version(Asn requester, const wire::SettingsVersion& version);
   wire::EnforcementReport build_report(Asn origin, const Prefix& watched) const;
   // `handler` runs when the reports for `prefix`, or all reports, change in more than their
   // expiries and drop totals.
@@ -95,6 +98,7 @@ class OrderService {
   std::unique_ptr<LeaseAudit> audit_;
   MergeIndex merges_;
   RedundantGrantIndex redundant_grants_;
+  SettingsVersionTable sent_settings_versions_;  // Since the latest connection of an enforcer.
   std::unique_ptr<EnforcerPool> enforcers_;
   std::unique_ptr<LeaseAuditor> auditor_;
   std::unique_ptr<LimitHandler> limits_;

@@ -110,6 +110,7 @@ bool LimitRequestHandler::place_limits(const IncomingRequest& request, const Lin
   if (query.limit_request().has_latest_alert()) {
     *order.mutable_latest_alert() = query.limit_request().latest_alert();
   }
+  if (query.has_settings_version()) *order.mutable_settings_version() = query.settings_version();
   *order.mutable_merged_incident_ids() = query.limit_request().merged_incident_ids();
   for (const auto& revocation : query.limit_request().revocations()) {
     if (revocation.asn() == local_asn_.value) order.set_revocation_id(revocation.revocation_id());

@@ -71,6 +71,7 @@ Manager::Manager(const ManagerEnvironment& environment, std::vector<Link> links,
 
 void Manager::handle_query(const IncomingRequest& request, ReplyFunction reply) {
   const wire::Query& query = request.request->query();
+  orders_.record_settings_version(request.origin, query.settings_version());
   if (!query.sampled_links().empty()) return link_sampler_.handle_query(request, std::move(reply));
   if (query.has_subscription()) return publisher_.handle_query(request, std::move(reply));
   responder_.handle_query(request, std::move(reply));

@@ -193,6 +193,21 @@ bool intersects_as_wider(const TrafficFilter& wider, const TrafficFilter& other)
   return is_on_branch && intersects(wider, other);
 }
 
+bool covers_target(const TrafficFilter& outer, const TrafficFilter& inner) {
+  if ((outer.vector != wire::VECTOR_ANY && outer.vector != inner.vector) ||
+      !outer.destination.contains(inner.destination)) {
+    return false;
+  }
+  // Grouping compares every pair of nested targets, and most have no further condition.
+  return outer == TrafficFilter{outer.destination, outer.vector} || contains(outer, inner);
+}
+
+bool overlaps_target(const TrafficFilter& first, const TrafficFilter& second) {
+  return (first.vector == second.vector || first.vector == wire::VECTOR_ANY ||
+          second.vector == wire::VECTOR_ANY) &&
+         intersects(first, second);
+}
+
 std::optional<TrafficFilter> intersect(const TrafficFilter& first, const TrafficFilter& second) {
   if (!intersects(first, second)) return std::nullopt;
   const bool is_first_narrower = get_vector_rank(first.vector) >= get_vector_rank(second.vector);

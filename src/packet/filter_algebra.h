@@ -28,6 +28,12 @@ inline bool intersects_by_vector(const TrafficFilter& first, const TrafficFilter
   return intersects_as_wider(first, second) || intersects_as_wider(second, first);
 }
 
+// The relations between alerts, closes and incidents, at the victim and at the ingress. Incidents
+// are grouped by the names of their vectors, so a udp target neither covers nor overlaps a
+// dns_response one. An operator's settings apply to packets, so they use intersects_by_vector().
+bool covers_target(const TrafficFilter& outer, const TrafficFilter& inner);
+bool overlaps_target(const TrafficFilter& first, const TrafficFilter& second);
+
 inline TrafficFilter replace_destination(TrafficFilter filter, const Prefix& destination) {
   filter.destination = destination;
   return filter;

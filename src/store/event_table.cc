@@ -46,10 +46,20 @@ constexpr const char* kArchiveSchema = R"(
   PRAGMA user_version = 2;
 )";
 
+// An earlier release has stored the name in a sign-out even if it was not UTF-8. That is the last
+// field of its event, so the parser has read all others.
+bool parse_event(std::string_view bytes, wire::Event& event) {
+  if (parse_message(bytes, event)) return true;
+  if (event.configuration().action() != "sessions_ended" || event.configuration().changes().empty())
+    return false;
+  event.mutable_configuration()->mutable_changes(0)->set_old_value("(a name that is not UTF-8)");
+  return true;
+}
+
 // A malformed event has the lowest time, so that no search skips it without an error.
 int64_t read_record_unix_ms(std::string_view bytes) {
   wire::Event event;
-  return parse_message(bytes, event) ? get_record_unix_ms(event) : INT64_MIN;
+  return parse_event(bytes, event) ? get_record_unix_ms(event) : INT64_MIN;
 }
 
 int64_t find_min_unix_ms(const wire::ArchivedEvents& content) {
@@ -240,7 +250,7 @@ Result<> EventTable::scan_serialized(const EventRange& range, const SerializedVi
 Result<> EventTable::scan_events(const EventRange& range, const EventVisitor& visitor) {
   return scan_serialized(range, [&](const SerializedEvent& serialized) -> Result<bool> {
     wire::Event event;
-    if (!parse_message(serialized.bytes, event) || get_event_order(event) != serialized.order ||
+    if (!parse_event(serialized.bytes, event) || get_event_order(event) != serialized.order ||
         event.sequence() != serialized.sequence) {
       return make_corruption_error(serialized.order);
     }

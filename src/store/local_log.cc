@@ -153,6 +153,12 @@ Result<> LocalLog::replay(size_t recent_count) {
 }
 
 void LocalLog::append(wire::Event event, AppendMode mode, CommitCallback on_done) {
+  // Protobuf serializes a string that is not UTF-8, but never parses it.
+  if (!wire::Event().ParseFromString(event.SerializeAsString())) {
+    const auto error = make_input_error("the event has a string that is not UTF-8");
+    record_write_error(loop_, "an event", error.value());
+    return loop_.post([on_done = std::move(on_done), error] { on_done(error); });
+  }
   event.set_unix_ms(to_unix_ms(loop_.wall_now()));
   order_time_us_ =
       std::max<uint64_t>(order_time_us_ + 1, std::max<int64_t>(0, event.unix_ms()) * 1000);

@@ -110,6 +110,8 @@ Result<> RegisterReplica::write(Version version, std::vector<RegisterWrite> writ
   std::vector<wire::Register> entries;
   std::vector<std::string> keys;
   for (RegisterWrite& write : writes) {
+    if (!is_valid_utf8(write.key))
+      return make_input_error("register key {} is not UTF-8", quote_text(write.key));
     wire::Register entry;
     entry.set_key(keys.emplace_back(std::move(write.key)));
     entry.set_time_us(version.time_us);

@@ -48,8 +48,6 @@ class RegisterReplica final : public RegisterStore {
   // Passes the unstored changes to `write_update` now, unless a write is in progress.
   void start_write() { writer_.start_write(); }
   const std::optional<Error>& get_write_error() const { return writer_.get_error(); }
-  // For a manager: true if this node and the responsive ones can confirm a write.
-  bool has_quorum() const;
 
   // For a manager whose member's signing keys change. Until an enforcer has been read once since
   // the start, `verify` may accept the registers that the signer does not.
@@ -68,6 +66,7 @@ class RegisterReplica final : public RegisterStore {
   }
   void refresh(RefreshCallback on_done) override;
   bool is_caught_up() const override { return is_caught_up_; }
+  bool has_quorum() const override;  // Only for a manager.
   Version create_version() override;
   Result<> check_version(Version version) const override;
   Result<> write(Version version, std::vector<RegisterWrite> writes,

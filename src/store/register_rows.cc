@@ -22,10 +22,12 @@ Result<std::vector<wire::Register>> read_register_rows(SqliteDatabase& database)
   int status = SQLITE_DONE;
   while ((status = sqlite3_step(row.get())) == SQLITE_ROW) {
     const std::optional<std::string_view> bytes = get_verified_bytes(row);
-    if (!bytes || !parse_message(*bytes, entries.emplace_back())) {
+    if (!bytes) {
       return make_error(ErrorCode::kCorrupt, "{}: a register is corrupt",
                         database.get_path().native());
     }
+    // An earlier release has stored keys that are not UTF-8. No node confirmed such a write.
+    if (!parse_message(*bytes, entries.emplace_back())) entries.pop_back();
   }
   BIFROST_TRY(database.check_status(status, SQLITE_DONE));
   return entries;

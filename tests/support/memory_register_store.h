@@ -22,6 +22,7 @@ class MemoryRegisterStore final : public RegisterStore {
     loop_.post([this, on_done] { on_done(outcome.is_confirmed()); });
   }
   bool is_caught_up() const override { return has_caught_up; }
+  bool has_quorum() const override { return outcome.is_confirmed(); }
 
   Version create_version() override { return {latest_time_us_ = get_next_time_us(), writer_id}; }
   Result<> check_version(Version version) const override {

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "common/protocol_limits.h"
 #include "incident/findings/driver_report.h"
+#include "incident/findings/later_findings.h"
 #include "incident/findings/limit_history.h"
 #include "incident/findings/merged_findings.h"
 #include "reflection/reflection_findings.h"
@@ -79,15 +81,23 @@ WallTime get_chart_end_time(const IncidentView& view) {
   return view.rate_history.empty() ? WallTime::min() : view.rate_history.back().time;
 }
 
+IncidentView decode_snapshot_until(const FindingsSnapshot& snapshot, WallTime end_time) {
+  IncidentView view = decode_snapshot(snapshot);
+  if (get_chart_end_time(view) > end_time + kMaxClockSkew) remove_later_findings(end_time, view);
+  truncate_rate_history(end_time, view);
+  return view;
+}
+
 // The rates of one destination must not alternate with those of the whole incident in its chart.
-void add_part_findings(const IncidentRecord& part, IncidentView& view) {
+void add_record_findings(const IncidentRecord& record, bool is_part, WallTime end_time,
+                         IncidentView& view) {
   const auto is_within_chart = [&](const RatePoint& point) {
     return point.time <= get_chart_end_time(view) && point.time >= view.rate_history.front().time;
   };
   for (const FindingsSnapshot& snapshot :
-       part.snapshots | std::views::values | std::views::reverse) {
-    IncidentView earlier = decode_snapshot(snapshot);
-    std::erase_if(earlier.rate_history, is_within_chart);
+       record.snapshots | std::views::values | std::views::reverse) {
+    IncidentView earlier = decode_snapshot_until(snapshot, end_time);
+    if (is_part) std::erase_if(earlier.rate_history, is_within_chart);
     add_earlier_findings(earlier, view);
   }
 }
@@ -134,24 +144,23 @@ void load_final_findings(const IncidentCatalog& catalog, const IncidentRecord& p
   for (const RatePoint& point : closed.rate_history) end_time = std::max(end_time, point.time);
   // The close's writer may have lacked the driver's reports.
   for (const FindingsSnapshot& snapshot : primary.snapshots | std::views::values) {
-    IncidentView other = decode_snapshot(snapshot);
-    truncate_rate_history(end_time, other);
+    IncidentView other = decode_snapshot_until(snapshot, end_time);
     // A merged record has no findings in a close, so its latest snapshot takes their place.
     const bool is_newer = closed.findings.round_count() == 0
                               ? get_chart_end_time(other) >= get_chart_end_time(view)
                               : is_outdated_by(view, other);
     if (view.findings.round_count() == 0 || is_newer) {
-      load_snapshot(snapshot, view);
-      truncate_rate_history(end_time, view);
+      view.findings = std::move(other.findings);
+      view.unreached = std::move(other.unreached);
+      if (other.peak_rate) view.peak_rate = other.peak_rate;
+      view.timelines = std::move(other.timelines);
+      view.rate_history = std::move(other.rate_history);
     }
   }
   add_earlier_findings(closed, view);
   for (const IncidentRecord* record : catalog.get_records(primary)) {
-    if (record->filter.destination == primary.filter.destination) {
-      add_stored_findings(*record, view);
-    } else {
-      add_part_findings(*record, view);
-    }
+    add_record_findings(*record, record->filter.destination != primary.filter.destination, end_time,
+                        view);
   }
   truncate_rate_history(end_time, view);
   LimitHistory history;

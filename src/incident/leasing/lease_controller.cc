@@ -70,6 +70,11 @@ void LeaseController::apply_settings(const IncidentSettings& settings) {
   filter_ = settings.filter;
   scope_ = settings.members;
   may_lack_override_ = settings.may_lack_override;
+  set_settings_version(settings.settings_version);
+  overridden_members_.clear();
+  for (const auto* choices : {&settings.link_overrides, &settings.request_overrides}) {
+    for (const auto& choice : *choices) overridden_members_.insert(Asn{choice.asn()});
+  }
   merged_ids_ = settings.merged_ids;
   merged_ids_.insert(settings.id);
   overlapping_ids_ = settings.overlapping_ids;
@@ -86,6 +91,22 @@ void LeaseController::apply_settings(const IncidentSettings& settings) {
       lease.failure_count = 0;
     }
   }
+}
+
+void LeaseController::set_settings_version(const wire::SettingsVersion& version) {
+  const bool has_changed = version.time_us() != settings_version_.time_us() ||
+                           version.has_quorum() != settings_version_.has_quorum();
+  settings_version_ = version;
+  if (!has_changed || !std::exchange(has_outdated_settings_, false)) return;
+  for (auto& [key, lease] : leases_) {
+    if (!lease.is_held()) lease.next_order_time = loop_.now();
+  }
+}
+
+std::optional<wire::SettingsVersion> LeaseController::find_query_settings_version() const {
+  const bool is_needed = may_lack_override_ || !settings_version_.has_quorum();
+  if (!is_needed || settings_version_.time_us() == 0) return std::nullopt;
+  return settings_version_;
 }
 
 std::optional<wire::AgedFilter> LeaseController::encode_latest_alert() const {
@@ -161,7 +182,10 @@ void LeaseController::send_orders(const DesiredLimits& desired, bool may_create)
           return element.second.is_held() && (element.first.rule == key.rule ||
                                               adds_only_exemptions(element.first.rule, key.rule));
         });
-    if (is_held || (may_create && limit.may_create_lease())) {
+    // The entry behind a fallback may be lifted.
+    const bool is_blocked =
+        has_outdated_settings_ && limit.limit.placement() == wire::PLACEMENT_FALLBACK;
+    if (is_held || (may_create && !is_blocked && limit.may_create_lease())) {
       primary_keys.emplace(key, select_primary_lease(key));
     }
   }
@@ -219,7 +243,22 @@ void LeaseController::send_orders(const DesiredLimits& desired, bool may_create)
       send_urgent_renewals(target.first, target.second, std::move(plan), desired);
     }
   }
+  announce_settings_version();
   schedule_next_order();
+}
+
+// A member without a lease may get no query before a partitioned replica orders one.
+void LeaseController::announce_settings_version() {
+  if (kind_ != LeaseKind::kLimit || !may_lack_override_ || !settings_version_.has_quorum()) return;
+  for (const Asn asn : overridden_members_) {
+    MemberState& member = members_[asn];
+    if (member.announced_time_us == settings_version_.time_us() || member.has_order_in_flight ||
+        loop_.now() < member.next_announcement_time) {
+      continue;
+    }
+    member.next_announcement_time = loop_.now() + kMaxRetryDelay;
+    send_order(asn, incident_id_, {.is_renewal = false}, {});
+  }
 }
 
 // Such a renewal needs only its own delivery, and not a count report's before it. A member of

@@ -36,6 +36,8 @@ class LeaseController {
   }
   // With this, members reject new leases if an operator has closed a duplicate since the alert.
   std::optional<wire::AgedFilter> encode_latest_alert() const;
+  // Absent while every replica has the settings, because then no driver can lack them.
+  std::optional<wire::SettingsVersion> find_query_settings_version() const;
   // With these, members apply their operators' decisions to a lease of `incident_id`.
   google::protobuf::RepeatedPtrField<std::string> list_other_ids(
       const std::string& incident_id) const;
@@ -87,7 +89,9 @@ class LeaseController {
         false;  // The order in flight has changed a lease, or has delayed another order.
     bool reads_further_orders = false;
     bool has_refused_query = false;  // Since its latest report or order.
-    uint64_t revocation_id = 0;      // See wire::Order.
+    uint64_t announced_time_us = 0;  // Of the latest settings version that it has answered.
+    TimePoint next_announcement_time = TimePoint::min();
+    uint64_t revocation_id = 0;  // See wire::Order.
 
     void store_nonce(const std::string& value, TimePoint arrival_time);
   };
@@ -96,12 +100,15 @@ class LeaseController {
   struct OrderPlan {
     std::vector<LeaseKey> limits;
     std::vector<LeaseKey> withdrawals;
+    uint64_t settings_time_us = 0;  // If the order has a quorum.
     bool has_aged_nonce = false;
     bool is_renewal = true;  // It only extends leases.
   };
 
   enum class Action { kNone, kOrder, kWithdraw };
 
+  void set_settings_version(const wire::SettingsVersion& version);
+  void announce_settings_version();
   TrackedLease& track_lease(const LeaseKey& key);
   bool is_own_id(const std::string& incident_id) const;
   bool owns_lease(const LeaseKey& key) const;
@@ -140,6 +147,9 @@ class LeaseController {
   Duration min_order_timeout_{};
   std::optional<TimePoint> latest_alert_time_;
   bool may_lack_override_ = false;
+  wire::SettingsVersion settings_version_;
+  std::set<Asn> overridden_members_;
+  bool has_outdated_settings_ = false;  // A member knows a later version.
   std::function<void()> on_change_;
   std::map<Asn, MemberState> members_;
   wire::SourceNetworks verified_sources_;

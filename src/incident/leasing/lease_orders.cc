@@ -91,6 +91,8 @@ void LeaseController::send_order(Asn asn, const std::string& incident_id, OrderP
   order.set_incident_id(incident_id);
   order.set_target_asn(asn.value);
   order.set_revocation_id(members_[asn].revocation_id);
+  if (settings_version_.time_us() != 0) *order.mutable_settings_version() = settings_version_;
+  if (settings_version_.has_quorum()) plan.settings_time_us = settings_version_.time_us();
   // Without a nonce, the order only asks for the state of its leases.
   if (members_[asn].nonce_time >= now - kMaxNonceAge) order.set_nonce(members_[asn].nonce);
   if (plan.has_aged_nonce) {
@@ -165,10 +167,18 @@ void LeaseController::handle_answer(Asn asn, const OrderPlan& plan, const wire::
   member.last_answer_time = loop_.now();
   if (loop_.now() - order_time < kOrderTimeout / 2) member.timeout_count = 0;
   member.store_nonce(answer.nonce(), loop_.now());
+  // Without a nonce, the responder had no enforcer to tell.
+  if (!answer.nonce().empty()) {
+    member.announced_time_us = plan.settings_time_us;
+    member.next_announcement_time = TimePoint::min();
+  }
   if (std::cmp_not_equal(answer.leases_size(), plan.limits.size() + plan.withdrawals.size())) {
     member.has_news = true;
     return;
   }
+  has_outdated_settings_ |= !settings_version_.has_quorum() &&
+                            std::ranges::count(answer.leases(), wire::CAUSE_OUTDATED_SETTINGS,
+                                               &wire::LeaseStatus::cause) > 0;
   auto status = answer.leases().begin();
   for (const LeaseKey& key : plan.limits) {
     const std::optional<wire::LeaseStatus>& previous = leases_.at(key).status;

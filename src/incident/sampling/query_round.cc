@@ -322,6 +322,7 @@ void run_query_round(EventLoop& loop, Requester& requester, RoundRequest request
   if (is_source_keyed(request.filters.front()))
     *query.mutable_source() = query.watch().filter().source();
   query.set_requests_headers(is_sampling_round(request));
+  if (request.settings_version) *query.mutable_settings_version() = *request.settings_version;
   if (request.subscription) *query.mutable_subscription() = *request.subscription;
   if (request.limit_request) *query.mutable_limit_request() = std::move(*request.limit_request);
   RequestOptions options{.reference = {now}};

@@ -54,6 +54,7 @@ struct RoundRequest {
   std::string incident_id;
   wire::Priority priority = wire::PRIORITY_LATER_ROUND;
   std::vector<TrafficFilter> filters;  // To be counted. The incident's own is first.
+  std::optional<wire::SettingsVersion> settings_version;
   std::optional<wire::LimitRequest> limit_request;
   std::optional<wire::Subscription> subscription;
   std::set<Asn> members;

@@ -78,5 +78,12 @@ TEST_F(TokenSetTest, RejectsWeakAndAmbiguousTokens) {
       HasSubstr("same value"));
 }
 
+TEST(ApiConfigTest, TokenCannotActAsTheManager) {
+  const TomlTable root =
+      parse_toml("[[api.tokens]]\nname = 'bifrost'\nrole = 'operator'\nfile = 'a'", "manager.toml")
+          .value();
+  EXPECT_EQ(read_api_config(root).tokens.at(0).name, "token:bifrost");
+}
+
 }  // namespace
 }  // namespace bifrost

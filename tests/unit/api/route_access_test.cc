@@ -82,5 +82,20 @@ TEST(RouteAccessTest, RouteWithoutADeclarationIsClosedToScopedTokens) {
   EXPECT_FALSE(check_access(route, {"customer", TokenRole::kOperator, make_scope({})}));
 }
 
+TEST(RouteAccessTest, QueryParameterMustBeUtf8) {
+  const std::vector<Route> routes = list_routes();
+  const auto match_name = [&](const std::string& name) {
+    HttpRequest request;
+    request.method = "DELETE";
+    request.target = "/v1/sessions?name=oidc:" + name;
+    return match_route(routes, request);
+  };
+  EXPECT_TRUE(match_name("j%C3%BCrgen"));
+  for (const char* name : {"j%FCrgen", "j%C3", "%ED%A0%80", "%C0%AF", "%F4%90%80%80"}) {
+    ASSERT_FALSE(match_name(name)) << name;
+    EXPECT_EQ(match_name(name).error().status, 400);
+  }
+}
+
 }  // namespace
 }  // namespace bifrost

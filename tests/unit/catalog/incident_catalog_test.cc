@@ -265,17 +265,17 @@ TEST_F(CatalogTest, MergedRecordStaysInItsIncidentAfterOverlappingAlert) {
 TEST_F(CatalogTest, MergedIdentifiersDoNotEvictListedIncident) {
   for (const std::string id : {"first", "second", "third"}) {
     add_opening(id, "10.0.0.0/8");
-    wire::IncidentEvent::Closed& closed = *add_event(id).mutable_closed();
-    for (size_t index = 0; index < kMaxClosedRecordCount / 2; ++index) {
-      closed.add_merged_incident_ids(id + std::to_string(index));
-    }
+    std::vector<std::string> merged_ids;
+    for (size_t index = 0; index < kMaxClosedRecordCount / 2; ++index)
+      add_opening(merged_ids.emplace_back(id + std::to_string(index)), "10.0.0.1");
+    add_event(id).mutable_closed()->mutable_merged_incident_ids()->Assign(merged_ids.begin(),
+                                                                          merged_ids.end());
   }
-  add_opening("first0", "10.0.0.1");
-  std::ranges::rotate(events_, events_.end() - 1);
   apply_events();
   delete_expired_ids();
   EXPECT_EQ(catalog_.get_closed_primaries(9).size(), 3);
   EXPECT_EQ(catalog_.find_record("first0"), nullptr);
+  EXPECT_NE(catalog_.find_record("third0"), nullptr);
 }
 
 TEST_F(CatalogTest, RemovesOldestClosedIncidentsButNoOpenOne) {

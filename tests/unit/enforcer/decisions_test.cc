@@ -77,6 +77,24 @@ TEST_F(DecisionsTest, EnforcersDiskAloneIsNoQuorum) {
   EXPECT_EQ(order_limit("198.18.0.2"), wire::LEASE_STATE_AWAITING_APPROVAL);
 }
 
+TEST_F(DecisionsTest, EnforcerThatWasCutOffFromAllReplicasIsNoQuorum) {
+  start_member();
+  for (const Replica& replica : replicas_) network_.disconnect(replica.node, enforcer_node_);
+  MemoryEventLog& log = restarted_logs_.emplace_back(loop_);
+  log.state = HistoryState::kPossiblyStale;
+  log.is_disk_verified = false;
+  restart_manager(0, log, {});
+  reconnect_manager(0);
+  // Until its first lease, there is nothing that the replicas could have revoked.
+  ASSERT_EQ(order_limit(), wire::LEASE_STATE_ACTIVE);
+  restart_manager(0, log, {});
+  loop_.run_for(10s);
+  reconnect_manager(0);
+  EXPECT_EQ(order_limit("198.18.0.2"), wire::LEASE_STATE_AWAITING_APPROVAL);
+  reconnect_manager(1);
+  EXPECT_EQ(count_rules(), 2);
+}
+
 TEST_F(DecisionsTest, RevocationAtOneReplicaSurvivesLossOfItAndOfEnforcersDisk) {
   const wire::LeaseStatus lease = place_revoked_lease();
   kill_enforcer();

@@ -343,5 +343,16 @@ TEST_F(ReplicatedLogTest, EmptyDiskStaysUnverifiedAcrossRestartsUntilItHasCaught
   EXPECT_TRUE(after_catch_up.log.is_verified());
 }
 
+TEST(ReplicatedLogValidationTest, RefusesEventThatCouldNotBeRead) {
+  SimulatedLoop loop;
+  SimulatedNetwork network(loop);
+  Replica replica(loop, network, 0, 1);
+  replica.append("j\xFCrgen");
+  replica.append("j\xC3\xBCrgen");
+  loop.run_for(1s);
+  EXPECT_THAT(replica.copy_counts, ElementsAre(0, 1));
+  EXPECT_THAT(replica.actors, ElementsAre("j\xC3\xBCrgen"));
+}
+
 }  // namespace
 }  // namespace bifrost

@@ -199,5 +199,24 @@ TEST_F(SqliteStorageTest, DatabaseOfEarlierReleaseIsVerified) {
   EXPECT_TRUE(open_sqlite_storage(path_).value()->is_verified());
 }
 
+TEST_F(SqliteStorageTest, OpensSignOutThatAnEarlierReleaseStoredWithInvalidUtf8) {
+  wire::Event event = make_event(7, 2, 4, "noc");
+  event.mutable_configuration()->set_action("sessions_ended");
+  event.mutable_configuration()->add_changes()->set_old_value("oidc:j\xFCrgen");
+  RegisterUpdate update{.entries = {{}, {}}};
+  update.entries[0].set_key("session/oidc:j\xFCrgen");
+  update.entries[1].set_key("valid");
+  ASSERT_TRUE(open_sqlite_storage(path_).value()->commit_changes({&event, 1}, update));
+
+  const auto storage = open_sqlite_storage(path_).value();
+  EXPECT_EQ(storage->read_registers().value().size(), 1);
+  std::vector<std::string> actors;
+  ASSERT_TRUE(storage->scan_after(3, [&](wire::Event& stored) {
+    actors.push_back(stored.actor());
+    return wire::Event().ParseFromString(stored.SerializeAsString());
+  }));
+  EXPECT_THAT(actors, ElementsAre("noc"));
+}
+
 }  // namespace
 }  // namespace bifrost

@@ -1,0 +1,67 @@
+// udp contains the packets of dns_response, but the two are separate incidents.
+#include "tests/unit/incident/incident_fixture.h"
+
+namespace bifrost {
+namespace {
+
+class NestedVectorsTest : public IncidentTest {
+ protected:
+  static Alert make_vector_alert(Vector vector, std::string_view destination = "198.18.0.1") {
+    Alert alert = make_alert(destination);
+    alert.filter.vector = vector;
+    return alert;
+  }
+
+  void start_dns_flood() { add_flow(kFromC, 2000).spec.vector = wire::VECTOR_DNS_RESPONSE; }
+
+  void expect_lift_to_spare_link(const Alert& lifted, const Alert& other) {
+    start_alliance();
+    start_dns_flood();
+    open_incident(lifted);
+    run_for(3s);
+    ASSERT_EQ(get_limited_links(), Names{"c-edge"});
+    override_link("c-edge", LinkOverride::MODE_LIFTED);
+    run_for(1s);
+    ASSERT_NE(submit_alert(other).value().incident.id, id_);
+    expect_limits_throughout({}, 15s);
+  }
+};
+
+TEST_F(NestedVectorsTest, UdpRuleSparesLinkThatIsLiftedForDnsResponses) {
+  expect_lift_to_spare_link(make_vector_alert(wire::VECTOR_DNS_RESPONSE),
+                            make_vector_alert(wire::VECTOR_UDP, "198.18.0.0/24"));
+}
+
+TEST_F(NestedVectorsTest, DnsRuleSparesLinkThatIsLiftedForUdp) {
+  expect_lift_to_spare_link(make_vector_alert(wire::VECTOR_UDP),
+                            make_vector_alert(wire::VECTOR_DNS_RESPONSE));
+}
+
+TEST_F(NestedVectorsTest, UdpRulePassesLaterRateOfDnsResponses) {
+  start_alliance();
+  start_dns_flood();
+  open_incident(make_vector_alert(wire::VECTOR_UDP));
+  open_incident(make_vector_alert(wire::VECTOR_DNS_RESPONSE));
+  set_tolerated_pps(500);
+  run_for(10s);
+  ASSERT_FALSE(get_rules().empty());
+  for (const Rule& rule : get_rules())
+    EXPECT_GT(rule.rate.pps, 400) << to_string(rule.match.filter);
+}
+
+TEST_F(NestedVectorsTest, UdpCloseDoesNotEndDnsIncident) {
+  start_alliance();
+  kill_manager('a', 1);
+  const std::string dns_id =
+      submit_alert(make_vector_alert(wire::VECTOR_DNS_RESPONSE)).value().incident.id;
+  open_incident(make_vector_alert(wire::VECTOR_UDP));
+  run_for(3s);
+  ASSERT_TRUE(close_incident());
+  start_dns_flood();
+  run_for(15s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+  EXPECT_TRUE(get_service().get_incident(dns_id)->is_open());
+}
+
+}  // namespace
+}  // namespace bifrost

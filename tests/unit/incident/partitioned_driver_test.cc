@@ -1,0 +1,101 @@
+// Replica 1 reaches the probes and the other members, but neither replica 0 nor the enforcer.
+#include "tests/unit/incident/incident_fixture.h"
+
+namespace bifrost {
+namespace {
+
+class PartitionedDriverTest : public IncidentTest {
+ protected:
+  void SetUp() override { start_alliance(); }
+
+  Flow& start_partitioned_flood() {
+    Flow& flood = add_flow(kFromC, 2000);
+    open_incident();
+    run_for(3s);
+    partition_replicas();
+    run_for(8s);
+    return flood;
+  }
+};
+
+TEST_F(PartitionedDriverTest, DoesNotUndoConfirmedLift) {
+  start_partitioned_flood();
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  run_for(1s);
+  expect_limits_throughout({}, 60s);
+}
+
+TEST_F(PartitionedDriverTest, UnconfirmedChangeDoesNotUndoConfirmedLift) {
+  start_partitioned_flood();
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  run_for(1s);
+  set_tolerated_pps(70, 1);
+  expect_limits_throughout({}, 30s);
+}
+
+TEST_F(PartitionedDriverTest, DoesNotLimitEntryThatWasLiftedBeforeItsFlood) {
+  start_partitioned_flood();
+  override_link("d-edge", LinkOverride::MODE_LIFTED);
+  run_for(1s);
+  add_flow(kFromD, 2000);
+  expect_limits_throughout({"c-edge"}, 40s);
+}
+
+TEST_F(PartitionedDriverTest, RenewsLeaseWithConfirmedRateAfterTheOtherReplicaHasFailed) {
+  start_partitioned_flood();
+  override_link("c-edge", LinkOverride::MODE_PINNED, 400);
+  run_for(2s);
+  kill_manager('a', 0);
+  for (int second = 0; second < 150; ++second) {
+    ASSERT_EQ(get_rule("c-edge").rate.pps, 400) << "after " << second << " s";
+    run_for(1s);
+  }
+}
+
+TEST_F(PartitionedDriverTest, LimitsNewEntryWhileItLacksNoSetting) {
+  add_flow(kFromC, 2000);
+  open_incident();
+  set_tolerated_pps(70);
+  run_for(3s);
+  partition_replicas();
+  run_for(8s);
+  kill_manager('a', 0);
+  add_flow(kFromD, 2000);
+  run_for(15s);
+  EXPECT_EQ(get_limited_links(), (Names{"c-edge", "d-edge"}));
+}
+
+TEST_F(PartitionedDriverTest, LiftOfClosedIncidentWithdrawsNoLaterLimit) {
+  add_flow(kFromC, 2000);
+  open_incident();
+  run_for(3s);
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  run_for(1s);
+  partition_replicas();
+  run_for(6s);
+  ASSERT_TRUE(close_incident());
+  open_incident();
+  run_for(3s);
+  expect_limits_throughout({"c-edge"}, 60s);
+}
+
+TEST_F(PartitionedDriverTest, ClosedIncidentListsNoLaterFlood) {
+  start_partitioned_flood().pps = 0;
+  ASSERT_TRUE(close_incident());
+  const std::string closed_id = id_;
+  add_flow(kFromD, 2000);
+  open_incident();
+  run_for(20s);
+  connect_replicas(true);
+  run_for(10s);
+  for (const int index : {0, 1}) {
+    const IncidentView view = get_service(index).get_incident(closed_id).value();
+    EXPECT_EQ(get_links(view.findings.ingress()), Names{"c-edge"});
+    for (const auto* leases : {&view.findings.limits(), &view.findings.limit_history()}) {
+      for (const auto& lease : *leases) EXPECT_EQ(lease.status().limit().link(), "c-edge");
+    }
+  }
+}
+
+}  // namespace
+}  // namespace bifrost

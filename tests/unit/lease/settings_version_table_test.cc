@@ -1,0 +1,43 @@
+#include "lease/settings_version_table.h"
+
+#include <gtest/gtest.h>
+
+namespace bifrost {
+namespace {
+
+wire::SettingsVersion make_settings_version(size_t host_index, uint64_t time_us, bool has_quorum) {
+  wire::SettingsVersion version;
+  *version.mutable_destination() =
+      to_wire(*parse_prefix(fmt::format("10.0.{}.{}", host_index / 256, host_index % 256)));
+  version.set_time_us(time_us);
+  version.set_has_quorum(has_quorum);
+  return version;
+}
+
+TEST(SettingsVersionTableTest, RejectsOnlyLowerVersionOfSameDestinationWithoutQuorum) {
+  SettingsVersionTable table;
+  EXPECT_TRUE(table.raise_version(Asn{1}, make_settings_version(0, 5, true)));
+  EXPECT_FALSE(table.raise_version(Asn{1}, make_settings_version(0, 4, true)));
+  EXPECT_FALSE(table.raise_version(Asn{1}, make_settings_version(0, 9, false)));
+  EXPECT_TRUE(table.is_outdated(Asn{1}, make_settings_version(0, 4, false)));
+  EXPECT_FALSE(table.is_outdated(Asn{1}, make_settings_version(0, 5, false)));
+  EXPECT_FALSE(table.is_outdated(Asn{1}, make_settings_version(0, 4, true)));
+  EXPECT_FALSE(table.is_outdated(Asn{1}, make_settings_version(1, 4, false)));
+  EXPECT_FALSE(table.is_outdated(Asn{2}, make_settings_version(0, 4, false)));
+  EXPECT_FALSE(table.is_outdated(Asn{1}, {}));
+}
+
+TEST(SettingsVersionTableTest, EvictsNeitherRepeatedVersionNorThatOfAnotherRequester) {
+  SettingsVersionTable table;
+  table.raise_version(Asn{2}, make_settings_version(0, 5, true));
+  for (size_t index = 1; index < 10 * kMaxSettingsVersionCount; ++index) {
+    table.raise_version(Asn{1}, make_settings_version(index, 5, true));
+    if (index % 1000 == 0) table.raise_version(Asn{1}, make_settings_version(0, 5, true));
+  }
+  EXPECT_TRUE(table.is_outdated(Asn{1}, make_settings_version(0, 4, false)));
+  EXPECT_TRUE(table.is_outdated(Asn{2}, make_settings_version(0, 4, false)));
+  EXPECT_FALSE(table.is_outdated(Asn{1}, make_settings_version(1, 4, false)));
+}
+
+}  // namespace
+}  // namespace bifrost
