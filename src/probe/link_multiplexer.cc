@@ -54,6 +54,8 @@ LinkMultiplexer::LinkMultiplexer(Transport& transport) : transport_(transport) {
   transport.set_handler(Envelope::kDetectorHolds,
                         std::bind_front(&LinkMultiplexer::broadcast_message, this));
   transport.set_handler(Envelope::kProbeSetup, [this](const NodeId& manager, Envelope& message) {
+    wire::ProbeSetup& setup = *message.mutable_probe_setup();
+    setup = setup_merger_.merge_setup(manager, setup, peers_);
     setup_ = {manager, message};
     broadcast_message(manager, message);
   });

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "common/transport.h"
+#include "probe/setup_merger.h"
 
 namespace bifrost {
 
@@ -33,6 +34,7 @@ class LinkMultiplexer {
   Transport& transport_;
   std::map<LinkId, std::unique_ptr<LinkTransport>> links_;
   std::set<NodeId> peers_;
+  SetupMerger setup_merger_;
   std::optional<std::pair<NodeId, wire::Envelope>> setup_;  // The latest one, and its sender.
 };
 
