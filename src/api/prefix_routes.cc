@@ -166,8 +166,8 @@ Result<> change_prefixes(Manager& manager, const ApiCall& call) {
       version, added, withdrawn,
       make_prefix_reply(*service, {std::move(named)}, call.reply,
                         {withdrawn, snapshot.sources[std::string(kApiSource)]})));
-  service->get_audit().record_changes("prefixes_changed", describe_prefix_changes(added, withdrawn),
-                                      call.token.name);
+  service->get_prefix_audit().record_changes(describe_prefix_changes(added, withdrawn),
+                                             call.token.name);
   return {};
 }
 
@@ -213,7 +213,7 @@ Result<> replace_prefixes(Manager& manager, const ApiCall& call) {
               version, list.prefixes, make_prefix_reply(*service, invalid, reply));
         });
         if (!result) return reply.send_error(result.error());
-        service->get_audit().record_changes("prefixes_changed", (*replacement)->changes, actor);
+        service->get_prefix_audit().record_changes((*replacement)->changes, actor);
       });
   return {};
 }

@@ -31,14 +31,14 @@ MembershipAudit::MembershipAudit(EventLoop& loop, EventLog& log, RosterLoader& l
                                      std::to_string(base_->get_version())}});
 }
 
-void MembershipAudit::record_changes(const char* action, const std::vector<Change>& changes,
-                                     const std::string& actor) {
-  if (changes.empty()) return;
+wire::Event build_configuration_event(const char* action,
+                                      const std::vector<MembershipAudit::Change>& changes,
+                                      const std::string& actor) {
   wire::Event event;
-  event.set_actor(actor.empty() ? actor_ : actor);
+  event.set_actor(actor);
   wire::ConfigurationEvent& record = *event.mutable_configuration();
   record.set_action(action);
-  const auto add_change = [&](const Change& change) {
+  const auto add_change = [&](const MembershipAudit::Change& change) {
     wire::ConfigurationEvent::Change& message = *record.add_changes();
     message.set_name(change.name);
     if (!change.old_value.empty()) message.set_old_value(change.old_value);
@@ -47,8 +47,15 @@ void MembershipAudit::record_changes(const char* action, const std::vector<Chang
   std::ranges::for_each(changes | std::views::take(kMaxAuditedChangeCount), add_change);
   if (changes.size() > kMaxAuditedChangeCount)
     add_change({"omitted_count", "", std::to_string(changes.size() - kMaxAuditedChangeCount)});
+  return event;
+}
+
+void MembershipAudit::record_changes(const char* action, const std::vector<Change>& changes) {
+  if (changes.empty()) return;
   // The log may not have started yet.
-  loop_.post([this, event = std::move(event)] { log_.append_with_retry(event, nullptr); });
+  loop_.post([this, event = build_configuration_event(action, changes, actor_)] {
+    log_.append_with_retry(event, nullptr);
+  });
 }
 
 void MembershipAudit::record_roster_changes() {

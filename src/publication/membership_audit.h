@@ -1,4 +1,4 @@
-// Writes the audit records of changes to the roster, to keys and to the API's prefixes.
+// Writes the audit records of changes to the roster and to keys.
 #pragma once
 
 #include "common/event_log.h"
@@ -18,15 +18,13 @@ class MembershipAudit {
   // From now on, records each change of the roster in force and of a member's signing keys.
   MembershipAudit(EventLoop& loop, EventLog& log, RosterLoader& loader, const NodeId& local_node);
 
-  // Records the first 200 of `changes`, unless there are none. The default `actor` is this manager.
-  void record_changes(const char* action, const std::vector<Change>& changes,
-                      const std::string& actor = "");
   // Call at the start and after each reload, with this manager's certificate and its CA file's
   // lists.
   void set_certificates(const Certificate& certificate, const std::vector<RevocationList>& lists);
   void record_revocations(const RevocationList& list);
 
  private:
+  void record_changes(const char* action, const std::vector<Change>& changes);
   void record_roster_changes();
 
   EventLoop& loop_;
@@ -38,5 +36,10 @@ class MembershipAudit {
   std::optional<SerialNumber> serial_number_;
   std::set<SerialNumber> revoked_numbers_;
 };
+
+// The result has the first 200 of `changes`.
+wire::Event build_configuration_event(const char* action,
+                                      const std::vector<MembershipAudit::Change>& changes,
+                                      const std::string& actor);
 
 }  // namespace bifrost

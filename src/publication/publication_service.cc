@@ -24,6 +24,8 @@ PublicationService::PublicationService(const PublicationEnvironment& environment
                  exchange_, rtr_ ? rtr_->get_roas() : nullptr),
       audit_(environment.loop, environment.log, environment.loader,
              environment.transport.get_local_node()),
+      prefix_audit_(environment.loop, environment.registers, environment.log,
+                    environment.loader.get_holder(), environment.transport.get_local_node()),
       api_prefixes_(environment.loop, environment.run_in_background, environment.registers,
                     std::bind_front(&RegisterReplica::has_quorum, &environment.registers),
                     exchange_),

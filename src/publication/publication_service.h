@@ -6,6 +6,7 @@
 #include "publication/bmp_station.h"
 #include "publication/key_rotator.h"
 #include "publication/membership_audit.h"
+#include "publication/prefix_audit.h"
 #include "publication/prefix_authority.h"
 #include "publication/prefix_listing.h"
 #include "publication/publication_store.h"
@@ -41,6 +42,7 @@ class PublicationService {
   ApiPrefixList& get_api_prefixes() { return api_prefixes_; }
   VersionSurvey& get_survey() { return survey_; }
   MembershipAudit& get_audit() { return audit_; }
+  PrefixAudit& get_prefix_audit() { return prefix_audit_; }
   const BmpStation& get_bmp_station() const { return bmp_; }
   // Returns null without an RPKI cache in the configuration.
   const RpkiStatus* get_rpki_status() const { return rtr_ ? &rtr_->get_status() : nullptr; }
@@ -61,6 +63,7 @@ class PublicationService {
   std::unique_ptr<RtrClient> rtr_;
   PrefixAuthority authority_;
   MembershipAudit audit_;
+  PrefixAudit prefix_audit_;
   ApiPrefixList api_prefixes_;
   VersionSurvey survey_;
   KeyRotator rotator_;

@@ -312,3 +312,47 @@ def test_captured_bmp_stream_gives_the_prefixes_that_tshark_finds(alliance):
         connection.sendall(bytes.fromhex(stream))
         wait_for_protected(member.managers, expected)
     assert "malformed" not in member.managers[0].read_log()
+
+
+def test_audit_records_of_prefix_changes_outlast_the_only_managers_disk(alliance):
+    manager = alliance.add_member(1, "--grant 10.0.0.0/8").managers[0]
+    alliance.start()
+    wait_until(lambda: manager.get("/v1/status")["has_quorum"])
+    run_cli(manager, "prefix", "add", "10.0.1.0/24")
+    run_cli(manager, "prefix", "withdraw", "10.0.1.0/24")
+    expected = [("prefixes", None, "10.0.1.0/24"), ("prefixes", "10.0.1.0/24", None)]
+    wait_until(lambda: list_changes(manager, "prefixes_changed") == expected)
+    manager.kill()
+    shutil.rmtree(manager.data_directory)
+    manager.restart()
+    wait_until(lambda: list_changes(manager, "prefixes_changed") == expected, 40)
+
+
+def test_probe_watches_a_prefix_that_only_one_replica_validates(alliance):
+    member = alliance.add_member(2)
+    probe = member.add_probed_link("customer")
+    with probe.config_file.open("a") as config:
+        config.write("[detector]\nthreshold_pps = 200\nmin_increase_factor = 0\n")
+    roas = [("10.0.1.0/24", FIRST_ASN, 24)]
+    caches = [RpkiCache(alliance.namespace, alliance.directory, roas, port) for port in (3323, 3324)]
+    for manager, cache in zip(member.managers, caches, strict=True):
+        with manager.config_file.open("a") as config:
+            config.write("\n" + cache.settings)
+    first, second = member.managers
+    alliance.start()
+    alliance.wait_until_ready()
+    run_cli(first, "prefix", "add", "10.0.1.0/24")
+    wait_for_protected(member.managers, {"10.0.1.0/24"})
+    caches[1].set_roas([("10.0.2.0/24", FIRST_ASN, 24)])
+    wait_for_protected([second], set())
+
+    sequences, file_header = itertools.count(), build_pcap([])
+    with socket.create_connection(probe.feed_out) as feed:
+        feed.sendall(file_header)
+
+        def send_flood_and_list_incidents():
+            frames = [build_syn_frame(next(sequences), "10.0.1.1") for _ in range(200)]
+            feed.sendall(build_pcap(frames)[len(file_header) :])
+            return first.get("/v1/incidents")["incidents"]
+
+        wait_until(send_flood_and_list_incidents, 40)
