@@ -79,6 +79,8 @@ void Forwarder::add_route(const RouteKey& key) {
   if (hop_index == 0) sources_.push_back(&route.source.emplace(scenario_, flow_index, path_index));
   route.forward.crossings = {make_crossing(hop.inbound_link, wire::DIRECTION_IN),
                              make_crossing(hop.outbound_link, wire::DIRECTION_OUT)};
+  for (const Direction direction : {wire::DIRECTION_IN, wire::DIRECTION_OUT})
+    add_delay_queue(direction, route.forward.crossings[direction]);
   if (!hop.inbound_link.empty() &&
       scenario_.get_link(hop.inbound_link).kind == wire::LINK_KIND_IXP) {
     route.forward.crossings[wire::DIRECTION_IN].source_mac =
@@ -115,9 +117,17 @@ Forwarder::Crossing Forwarder::make_crossing(const std::string& link, Direction 
   return {&link, scenario_.has_probe(asn_, link) ? outputs_.get_mirror(link, direction) : nullptr};
 }
 
+void Forwarder::add_delay_queue(Direction direction, Crossing& crossing) {
+  if (crossing.link->empty()) return;
+  const std::optional<QueueSpec>& spec = scenario_.get_link(*crossing.link).find_end(asn_)->queue;
+  if (spec && spec->direction == direction)
+    crossing.delay_queue = &delay_queues_.try_emplace(*crossing.link, *spec).first->second;
+}
+
 void Forwarder::generate_packets(double previous_s, double now_s, TimePoint now,
                                  std::vector<Packet>& packets) {
   for (FlowSource* source : sources_) source->generate_packets(previous_s, now_s, now, packets);
+  for (auto& [link, queue] : delay_queues_) queue.take_due_packets(now_s, packets);
 }
 
 void Forwarder::forward_packet(Packet packet, double now_s, TimePoint now) {
@@ -129,8 +139,8 @@ void Forwarder::forward_packet(Packet packet, double now_s, TimePoint now) {
   if (flow.is_reflected && packet.kind == PacketKind::kTrigger && route.source)
     return route.source->reflect_request(packet.spec);
   const bool is_flow_packet = packet.kind == PacketKind::kFlow;
-  route.counts.offered += is_flow_packet && route.source;
-  if (packet.kind != PacketKind::kTrigger && !cross_network(route, packet, now)) return;
+  route.counts.offered += is_flow_packet && route.source && !packet.dequeued_before;
+  if (packet.kind != PacketKind::kTrigger && !cross_network(route, packet, now, now_s)) return;
   if (route.forward.next_hop) {
     ++packet.hop_index;
     return route.forward.next_hop(packet);
@@ -174,10 +184,16 @@ bool Forwarder::serve_packet(const Route& route, const PacketSpec& spec, TimePoi
   });
 }
 
-bool Forwarder::cross_network(Route& route, Packet& packet, TimePoint now) {
+bool Forwarder::cross_network(Route& route, Packet& packet, TimePoint now, double now_s) {
   const Traversal& traversal = packet.is_reversed() ? route.reverse : route.forward;
+  const std::optional<Direction> dequeued_before = std::exchange(packet.dequeued_before, {});
   for (const Direction direction : {wire::DIRECTION_IN, wire::DIRECTION_OUT}) {
     const Crossing& crossing = traversal.crossings[direction];
+    if (direction == wire::DIRECTION_IN && dequeued_before == wire::DIRECTION_OUT) continue;
+    if (crossing.delay_queue != nullptr && dequeued_before != direction &&
+        crossing.delay_queue->add_packet(packet, now_s)) {
+      return false;
+    }
     if (direction == wire::DIRECTION_OUT) rewrite_headers(asn_, packet.spec);
     packet.spec.source_mac = crossing.source_mac;
     const auto is_congested = [&] {

@@ -6,6 +6,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "lab/router/bottleneck.h"
+#include "lab/router/delay_queue.h"
 #include "lab/router/flow_source.h"
 #include "lab/router/rule_table.h"
 #include "lab/scenario/prefix_set.h"
@@ -28,7 +29,8 @@ class Forwarder {
   Forwarder(const Scenario& scenario, Asn asn, RuleTable& rules, Duration batch_interval,
             Outputs outputs);
 
-  // Appends the packets that this network's senders emit from `previous_s` to `now_s`.
+  // Appends the packets that this network's senders emit from `previous_s` to `now_s`, and those
+  // that leave its queues.
   void generate_packets(double previous_s, double now_s, TimePoint now,
                         std::vector<Packet>& packets);
   // Takes the packet through this network. Ignores one whose path does not lead here.
@@ -52,6 +54,7 @@ class Forwarder {
     PacketHandler mirror;         // Null without a probe.
     Bottleneck* queue = nullptr;  // Null unless the link's capacity limits this crossing.
     bool is_tapped = false;
+    DelayQueue* delay_queue = nullptr;
     MacAddress source_mac = kDefaultSourceMac;
   };
 
@@ -74,8 +77,10 @@ class Forwarder {
 
   void add_route(const RouteKey& key);
   Crossing make_crossing(const std::string& link, Direction direction) const;
-  // Returns false if a rule or a full link drops the packet.
-  bool cross_network(Route& route, Packet& packet, TimePoint now);
+  void add_delay_queue(Direction direction, Crossing& crossing);
+  // Returns false if a rule or a full link drops the packet, or a queue holds it. Only a packet
+  // that is not reversed needs `now_s`.
+  bool cross_network(Route& route, Packet& packet, TimePoint now, double now_s = 0);
   // Returns false if the victim lacks the capacity.
   bool serve_packet(const Route& route, const PacketSpec& spec, TimePoint now);
   void send_answer(Route& route, Packet answer, PacketKind kind, const PacketSpec& spec,
@@ -92,6 +97,7 @@ class Forwarder {
   Bottleneck syn_queues_;
   std::vector<Bottleneck> services_;  // Indexed like Scenario::services.
   std::map<std::string, Bottleneck> link_queues_;
+  std::map<std::string, DelayQueue> delay_queues_;
   PrefixSet destinations_;  // Of all flows and alerts.
   std::map<RouteKey, Route> routes_;
   // A hub has tens of thousands of routes, and searching `routes_` would dominate its time.

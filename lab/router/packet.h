@@ -37,6 +37,8 @@ struct Packet {
   PacketKind kind = PacketKind::kFlow;
   uint64_t connection_index = 0;  // Among the SYNs or the session slots of the path.
   std::optional<Reply> reply;     // What the victim sends if it serves the packet.
+  // It has left the queue before this crossing of its hop, and resumes there.
+  std::optional<Direction> dequeued_before;
 
   bool is_reversed() const { return kind == PacketKind::kAnswer || kind == PacketKind::kReply; }
 };

@@ -2,6 +2,7 @@
 // the file format. Times in seconds count from the scenario's start.
 #pragma once
 
+#include <cmath>
 #include <filesystem>
 #include <map>
 #include <nlohmann/json.hpp>
@@ -38,11 +39,24 @@ struct NetworkSpec {
   std::set<Asn> neighbors;
 };
 
+// Delays the packets toward the flows' destinations before they cross one end of a link: inbound on
+// the link itself, and outbound inside the network.
+struct QueueSpec {
+  Direction direction = wire::DIRECTION_OUT;
+  double delay_s = 0;
+  double start_s = 0;
+  double release_interval_s = 0;  // If positive, packets leave only at its multiples.
+  // From this time, packets leave at `drain_factor` times their arrival rate until none waits.
+  double drain_s = INFINITY;
+  double drain_factor = 2;
+};
+
 struct LinkEnd {
   Asn asn;
   bool has_probe = true;
   double clock_skew_ms = 0;
   std::optional<uint64_t> memory_limit_bytes;
+  std::optional<QueueSpec> queue;
 };
 
 struct LinkSpec {

@@ -222,6 +222,15 @@ class ScenarioParser {
     }
   }
 
+  static void read_queue(JsonReader& reader, QueueSpec& queue) {
+    reader.read_text("direction", queue.direction, parse_direction);
+    reader.read_number("delay_s", queue.delay_s, 0, 60);
+    reader.read_number("start_s", queue.start_s, 0, 1e9);
+    reader.read_number("release_interval_s", queue.release_interval_s, 0, 60);
+    reader.read_number("drain_s", queue.drain_s, 0, 1e9);
+    reader.read_number("drain_factor", queue.drain_factor, 1, 1e6);
+  }
+
   void read_link(JsonReader& reader) {
     LinkSpec& link = scenario_.links.emplace_back();
     reader.require({"id", "ends"});
@@ -233,6 +242,8 @@ class ScenarioParser {
       element.read_bool("probe", end.has_probe);
       read_clock_offset(element, "clock_skew_ms", end.clock_skew_ms);
       element.read_number("memory_limit_bytes", end.memory_limit_bytes, 1, 1e15);
+      element.read_member("queue",
+                          [&](JsonReader& member) { read_queue(member, end.queue.emplace()); });
       if (link.find_end(end.asn) != nullptr) element.fail("both ends are in the same network");
       link.ends.push_back(end);
     });

@@ -3,6 +3,7 @@
 #include "tests/simulation/focused_faults.h"
 #include "tests/simulation/irregularities.h"
 #include "tests/simulation/mixed_schedule.h"
+#include "tests/simulation/queued_schedule.h"
 #include "tests/simulation/schedule_length.h"
 #include "tests/simulation/simulation.h"
 #include "tests/simulation/traffic_schedule.h"
@@ -60,7 +61,15 @@ lab::Json generate_capacity_schedule(uint64_t seed) {
   return scenario;
 }
 
+lab::Json generate_queued_schedule(uint64_t seed) {
+  Random random(Random{seed}());
+  lab::Json scenario = generate_early_schedule(seed);
+  add_path_queues(scenario, random);
+  return scenario;
+}
+
 lab::Json generate_short_schedule(uint64_t seed, ScheduleFamily family) {
+  if (family == ScheduleFamily::kQueues) return generate_queued_schedule(seed);
   if (family == ScheduleFamily::kCapacities) return generate_capacity_schedule(seed);
   if (family == ScheduleFamily::kFaultlessReflections) {
     lab::Json scenario = generate_reflection_schedule(seed);

@@ -25,15 +25,16 @@ enum class ScheduleFamily {
   kReflections,  // Not a mixed schedule: reflection attacks under the default family's faults.
   kFaultlessReflections,
   kCapacities,  // Like kClients or kFloods, and the victim declares capacities.
+  kQueues,      // Like kEarly, with the queues of queued_schedule.h.
 };
 
 // Indexed by ScheduleFamily.
-inline constexpr std::array<std::string_view, 17> kScheduleFamilyNames = {
+inline constexpr std::array<std::string_view, 18> kScheduleFamilyNames = {
     "default",    "focused",   "early",       "varied",
     "irregular",  "restart",   "clients",     "floods",
     "visibility", "backlog",   "operator",    "degraded",
     "long",       "overrides", "reflections", "faultless-reflections",
-    "capacities"};
+    "capacities", "queues"};
 
 Result<ScheduleFamily> parse_schedule_family(std::string_view text);
 

@@ -48,8 +48,8 @@ void Traffic::run_tick() {
   std::ranges::shuffle(packets_, lab::Random(world_.get_random_stream("traffic")()));
   for (const lab::Packet& packet : packets_) {
     inputs_.fill(std::nullopt);
-    const Asn asn = world_.scenario.flows[packet.flow_index].paths[packet.path_index].hops[0].asn;
-    forwarders_.at(asn)->forward_packet(packet, now_s_, now);
+    const lab::PathSpec& path = world_.scenario.flows[packet.flow_index].paths[packet.path_index];
+    forwarders_.at(path.hops[packet.hop_index].asn)->forward_packet(packet, now_s_, now);
   }
   for (auto& [node, mirrored_packets] : mirrors_) {
     if (mirrored_packets.empty() || alliance_.is_mirror_held(node)) continue;

@@ -81,6 +81,26 @@ class ForwarderTest : public testing::Test {
   std::map<std::string, Json> counts_;
 };
 
+TEST_F(ForwarderTest, QueueDelaysPacketsBetweenTheMirrorsAndLosesNone) {
+  document_["links"][1]["ends"][0]["queue"] = {{"delay_s", 3}, {"drain_s", 8}, {"drain_factor", 2}};
+  play();
+  const auto arrivals = list_packets("edge", wire::DIRECTION_IN, kTcpFlagSyn);
+  const auto departures = list_packets("victim", wire::DIRECTION_OUT, kTcpFlagSyn);
+  ASSERT_EQ(departures.size(), arrivals.size());
+  EXPECT_NEAR(departures.front().time_s - arrivals.front().time_s, 3, 0.05);
+  EXPECT_EQ(departures.front().spec.ttl, arrivals.front().spec.ttl - 1);
+  EXPECT_EQ(departures.back().time_s, arrivals.back().time_s);
+}
+
+TEST_F(ForwarderTest, BurstyQueueReleasesPacketsOnlyAtItsInterval) {
+  document_["links"][1]["ends"][0]["queue"] = {{"release_interval_s", 4}};
+  play();
+  std::set<double> times_s;
+  for (const MirroredPacket& packet : list_packets("victim", wire::DIRECTION_OUT, kTcpFlagSyn))
+    times_s.insert(std::round(packet.time_s * 10) / 10);
+  EXPECT_THAT(times_s, testing::ElementsAre(4, 8, 12));
+}
+
 TEST_F(ForwarderTest, OnlyClientsCompleteTheirHandshakes) {
   play();
   std::set<std::tuple<IpAddress, uint16_t, uint32_t>> syns;
