@@ -59,6 +59,12 @@ bool has_matched_majority(const TraceResult& result) {
   return compute_false_match_bound(match_count, expected_count) <= kMaxTimeCheckFalseMatchBound;
 }
 
+// A gap in the digests, or a probe that is down, would also be in a repeated check.
+bool has_missed_lookup(const UnreachedMember& member) {
+  return member.failure ||
+         std::ranges::count(member.gaps, wire::GAP_REASON_BUSY, &LinkGap::reason) > 0;
+}
+
 }  // namespace
 
 void trace_capture_with_time_check(TraceService& service, Asn local_asn, std::string_view capture,
@@ -75,8 +81,14 @@ void trace_capture_with_time_check(TraceService& service, Asn local_asn, std::st
     if (indexes.empty()) return on_done(std::move(result));
     const auto first_result = std::make_shared<TraceResult>(std::move(*result));
     const auto handle_check = [=, &service](const Result<TraceResult>& check) {
-      if (!check || !has_matched_majority(*check)) return on_done(std::move(*first_result));
-      service.trace_capture(*copy, {TraceTime::kAnyUnlessExpired, options.recursion}, on_done);
+      if (!check) return on_done(tl::unexpected(check.error()));
+      if (has_matched_majority(*check)) {
+        return service.trace_capture(*copy, {TraceTime::kAnyUnlessExpired, options.recursion},
+                                     on_done);
+      }
+      if (std::ranges::any_of(check->unreached, has_missed_lookup))
+        return on_done(make_error(ErrorCode::kBusy, "too busy to check the capture's timestamps"));
+      on_done(std::move(*first_result));
     };
     service.trace_packets(select_check_packets(*copy, indexes), handle_check,
                           {.time = TraceTime::kAny, .is_local = true});

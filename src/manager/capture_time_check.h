@@ -10,7 +10,8 @@ namespace bifrost {
 inline constexpr size_t kMaxRetriedCaptureBytes = 8 << 20;
 
 // As TraceService::trace_capture(). If the local member lacks most packets at their timestamps but
-// has them at another time, the result is that of TraceTime::kAnyUnlessExpired.
+// has them at another time, the result is that of TraceTime::kAnyUnlessExpired. Fails with kBusy if
+// that check is refused or unanswered.
 void trace_capture_with_time_check(TraceService& service, Asn local_asn, std::string_view capture,
                                    TraceOptions options, TraceService::Callback on_done);
 

@@ -226,6 +226,30 @@ TEST_F(CaptureTimeCheckTest, CaptureWithASlowClockIsSearchedAgainAtAnyTime) {
   EXPECT_EQ(results_.at(0)["packets"][1]["expired"], true);
 }
 
+TEST_F(CaptureTimeCheckTest, RefusedOrUnansweredCheckGivesBusyAndNotAbsence) {
+  add_packet("10.1.0.1", 20s);
+  const std::string small_capture = capture_;
+  for (int index = 0; index < 150'000; ++index) add_packet("10.1.0.2");
+  for (const bool has_queued_upload : {false, true}) {
+    std::optional<Result<TraceResult>> result;
+    trace_capture_with_time_check(service_, Asn{1}, small_capture, {},
+                                  [&](auto value) { result = std::move(value); });
+    loop_.run_for(kTraceCoalescingInterval);
+    if (has_queued_upload) service_.trace_capture(capture_, {}, [](const auto&) {});
+    wire::Answer answer;
+    add_link(*answer.mutable_query(), "edge");
+    requester_.calls.front().on_answer(Asn{1}, answer);
+    for (; !requester_.calls.empty(); requester_.calls.pop_front()) {
+      const RecordingRequester::Call& call = requester_.calls.front();
+      const bool is_check = !call.targets.empty();
+      call.on_done(is_check ? std::vector{MemberFailure{Asn{1}}} : std::vector<MemberFailure>());
+      loop_.run_for(kTraceCoalescingInterval);
+    }
+    ASSERT_FALSE(result.value().has_value()) << has_queued_upload;
+    EXPECT_EQ(result->error().code, ErrorCode::kBusy);
+  }
+}
+
 TEST_F(CaptureTimeCheckTest, CorrectClockCostsNoFurtherQuery) {
   EXPECT_THAT(run_trace(20s), testing::ElementsAre(0));
   EXPECT_FALSE(results_.at(0).contains("timestamps_ignored"));
