@@ -44,6 +44,7 @@ at its time; [docs/](../docs/architecture.md) describes the present. A supersede
 - [early-naming](early-naming.md): Names before the survey ends.
 - [sequential-looks](sequential-looks.md): A quarter of the samples first, and the rest on demand.
 - [steady-state](steady-state.md): Checks at the victim in place of rounds.
+- [adaptive-timeouts](adaptive-timeouts.md): Timeouts that follow response times.
 - [round-pacing](round-pacing.md): Rounds in an overloaded alliance.
 - [driver-recovery](driver-recovery.md): Drivers that stall or lose their work. *Partly superseded.*
 - [reflection](reflection.md): Tracing forged requests by their source, without limiting the victim's own.

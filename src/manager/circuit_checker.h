@@ -13,6 +13,7 @@ class CircuitChecker final : public Requester {
   void send_request(wire::Request request, RequestOptions options, AnswerHandler on_answer,
                     CompletionHandler on_done) override;
   bool is_one_way() const override { return requester_.is_one_way(); }
+  std::vector<Asn> list_slow_members() const override { return requester_.list_slow_members(); }
 
  private:
   Requester& requester_;

@@ -12,6 +12,9 @@ constexpr Duration kSilenceTimeout = 1s;
 constexpr Duration kProbePingMargin = 160ms;  // Allows for a long lookup.
 // A probe that has answered after a timeout is slow, not frozen, for this long.
 constexpr Duration kLateResponseMemory = 60s;
+// Every timeout allows for a shorter round trip.
+constexpr Duration kMinSlowRoundTrip = 250ms;
+constexpr Duration kMaxRoundTripAllowance = 7s;
 constexpr uint32_t kFirstRevisionWithSharedLookups = 2;
 
 // A probe of revision 1 ignores a request's link. Its response then matches no call of another
@@ -36,6 +39,9 @@ void ProbeConnections::set_response_handler(wire::Envelope::BodyCase type,
         call->second.response_type != message.body_case()) {
       return;
     }
+    // A probe may hold a request for samples until it has enough of them.
+    if (message.has_lookup_response() || message.has_summary_response())
+      probe->response_time = loop_.now() - call->second.start_time;
     if (response.is_busy()) {
       fail_call(call->first, ErrorCode::kBusy);
     } else {
@@ -123,8 +129,21 @@ bool ProbeConnections::is_available(const ProbedLink& target) const {
   const auto status = get_peer_status(target.probe_name);
   if (!status || !probe.has_timed_out) return status.has_value();
   const TimePoint now = loop_.now();
-  return status->is_responsive && now - probe.first_request_time.value_or(now) <
-                                      kSilenceTimeout + status->overload_allowance;
+  return status->is_responsive &&
+         now - probe.first_request_time.value_or(now) <
+             kSilenceTimeout + status->overload_allowance + get_round_trip_allowance(target);
+}
+
+// Heartbeats are seconds apart, so the responses show a new delay first. A probe waits for its
+// input for under kSilenceTimeout. A shortage of CPU time has its own allowance.
+Duration ProbeConnections::get_round_trip_allowance(const ProbedLink& target) const {
+  const auto probe = probes_.find(target.probe_name);
+  const std::optional<PeerStatus> status = get_peer_status(target.probe_name);
+  if (probe == probes_.end() || !status || status->overload_allowance > 0s) return 0s;
+  const Duration response_time = probe->second.response_time;
+  const Duration round_trip =
+      std::max(status->round_trip, response_time > kSilenceTimeout ? response_time : 0s);
+  return round_trip < kMinSlowRoundTrip ? 0s : std::min(round_trip * 3 / 2, kMaxRoundTripAllowance);
 }
 
 bool ProbeConnections::detect_silence(const ProbedLink& target) {
@@ -194,7 +213,10 @@ void ProbeConnections::add_call(LinkCall&& link_call, uint64_t request_id,
   std::optional<TimePoint>& first_request_time = probes_.at(target.probe_name).first_request_time;
   if (!first_request_time) first_request_time = loop_.now();
   const PeerStatus status = get_peer_status(target.probe_name).value_or(PeerStatus{});
-  schedule_failure(request_id, call, timeout + status.overload_allowance, ErrorCode::kTimeout);
+  call.start_time = loop_.now();
+  schedule_failure(request_id, call,
+                   timeout + status.overload_allowance + get_round_trip_allowance(target),
+                   ErrorCode::kTimeout);
 }
 
 void ProbeConnections::refuse_call(const ProbedLink& target, ErrorCode code,

@@ -67,6 +67,8 @@ class ProbeConnections {
   // Pings a probe that has been slow to respond. Returns true once the reply to that is overdue,
   // unless the probe has recently answered after a timeout. Call it every kSilencePollInterval.
   bool detect_silence(const ProbedLink& target);
+  // Returns the time that a call to a slow probe gets beyond its timeout. 0 for other probes.
+  Duration get_round_trip_allowance(const ProbedLink& target) const;
   bool awaits_response(const ProbedLink& target) const;
   // Returns the error to report.
   Error record_failure(const ProbedLink& target, ErrorCode code);
@@ -82,6 +84,7 @@ class ProbeConnections {
     std::map<LinkId, LinkState> links;
     bool is_connected = false;  // False also for a connection that predates this entry.
     TimePoint late_response_time = TimePoint::min();
+    Duration response_time{};  // Of its latest lookup or summary.
     // These describe the time since the probe's latest response.
     std::optional<TimePoint> first_request_time;
     bool has_timed_out = false;
@@ -96,6 +99,7 @@ class ProbeConnections {
     wire::Envelope::BodyCase response_type = wire::Envelope::BODY_NOT_SET;
     ResponseHandler on_done;
     Timer timer;
+    TimePoint start_time;
   };
 
   NodeId get_node(const std::string& probe_name) const;

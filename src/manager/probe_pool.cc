@@ -130,6 +130,13 @@ bool ProbePool::is_available(const LinkId& link) const {
   });
 }
 
+Duration ProbePool::get_round_trip_allowance(const LinkId& link) const {
+  Duration allowance{};
+  for (const ProbedLink& probe : list_probes(link))
+    allowance = std::max(allowance, connections_.get_round_trip_allowance(probe));
+  return allowance;
+}
+
 bool ProbePool::detect_silence(const LinkId& link) {
   const std::span<const ProbedLink> probes = list_probes(link);
   if (probes.size() == 1) return connections_.detect_silence(probes.front());

@@ -21,6 +21,8 @@ constexpr Duration kMaxIncidentIdleTimeout = 1s;
 // A member with more probes is on the path of most floods. Checking them for a survey would delay
 // the samples, so it asks for those at once, unless no limit waits for them.
 constexpr size_t kMaxSurveyedProbeCount = 64;
+// A slower probe, with a round trip of over 1 s, gets a lookup without a summary before it.
+constexpr Duration kMaxSummaryAllowance = 1500ms;
 // An answer waits this long for the limits that its query placed, so that it can report them.
 constexpr Duration kMaxPlacementWait = 50ms;
 
@@ -146,6 +148,7 @@ struct QueryResponder::PendingQuery {
   ReplyFunction reply;
   TimePoint deadline;
   Duration idle_timeout;
+  Duration round_trip_allowance{};  // Of the slowest probe that has been asked.
   TimePoint progress_time;
   wire::QueryAnswer answer;
   std::shared_ptr<const std::vector<Link>> links;
@@ -160,7 +163,9 @@ struct QueryResponder::PendingQuery {
   std::vector<Timer> placement_timers;
 
   const wire::Query& get_message() const { return request.request->query(); }
-  TimePoint get_expiry_time() const { return std::min(deadline, progress_time + idle_timeout); }
+  TimePoint get_expiry_time() const {
+    return std::min(deadline, progress_time + idle_timeout + round_trip_allowance);
+  }
 };
 
 QueryResponder::QueryResponder(EventLoop& loop, ProbePool& probes,
@@ -261,7 +266,12 @@ void QueryResponder::count_links(const IncomingRequest& request, const CountScop
                                        ? std::max(interval, kMaxSummaryInterval)
                                        : interval;
     const auto on_verdict = std::bind_front(&QueryResponder::handle_verdict, this, query, link);
-    scope ? pruner.check_query(scope, link_interval, on_verdict) : on_verdict(true);
+    const Duration allowance = scope && pruner.get_summary_end() < scope->end
+                                   ? probes_.get_round_trip_allowance(link->id)
+                                   : 0s;
+    query->round_trip_allowance = std::max(query->round_trip_allowance, allowance);
+    scope&& allowance <= kMaxSummaryAllowance ? pruner.check_query(scope, link_interval, on_verdict)
+                                              : on_verdict(true);
   }
 }
 
@@ -296,8 +306,12 @@ void QueryResponder::send_lookups(const std::shared_ptr<PendingQuery>& query) {
   for (const Link* link : std::exchange(query->lookup_links, {})) {
     links.emplace_back(link->id,
                        std::bind_front(&QueryResponder::handle_response, this, query, link));
+    query->round_trip_allowance =
+        std::max(query->round_trip_allowance, probes_.get_round_trip_allowance(link->id));
   }
-  const Duration timeout = std::max<Duration>(query->get_expiry_time() - loop_.now(), 0s);
+  // The probe waits for its input this long, so the time in transit is not part of it.
+  const Duration timeout =
+      std::clamp<Duration>(query->get_expiry_time() - loop_.now(), 0s, query->idle_timeout);
   if (!query->lookup) query->lookup = make_lookup_request(query->request);
   query->lookup->set_timeout_ms(to_milliseconds(timeout * 3 / 4));
   probes_.request_lookups(std::move(links), *query->lookup, query->request.deadline - loop_.now());

@@ -8,6 +8,8 @@
 #include "trace/failed_hop_table.h"
 #include "trace/neighbor_monitor.h"
 #include "trace/reference_shift.h"
+#include "trace/response_time_table.h"
+#include "trace/validation.h"
 
 namespace bifrost {
 
@@ -43,6 +45,7 @@ struct DelegationContext {
   NeighborMonitor neighbors{loop, transport, queue_delays, graph};
   FailedHopTable failed_hops{loop};
   WindowMarginTable window_margins;
+  ResponseTimeTable response_times{loop};
   // For another replica of a late or busy neighbor. Delegations earn it.
   RetryBudget replica_budget;
   // For another path to an overdue or busy member. Answers earn it.
@@ -53,6 +56,12 @@ struct DelegationContext {
   std::map<NodeId, TimePoint> progress_times;  // When each connected manager is due a reply.
 
   Asn get_local_asn() const { return transport.get_local_node().asn; }
+
+  // Call when `asn` answers or times out. The time of a trace depends on its size.
+  void record_response_time(const VerifiedRequest& request, Asn asn, TimePoint send_time) {
+    if (request.priority != wire::PRIORITY_TRACE)
+      response_times.record_response_time(asn, loop.now() - send_time);
+  }
 
   // Returns the costs of `failed_hops`, after updating it with this manager's own connections.
   RouteCosts compute_route_costs() {

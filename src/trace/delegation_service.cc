@@ -88,6 +88,21 @@ void DelegationService::start_request(RequestTable<Request>& table, uint64_t id)
       });
 }
 
+// Each hop takes half of its round trip from the deadline. If the whole delay is on the way to the
+// member, a request therefore needs 1.5 response times to arrive.
+Duration DelegationService::compute_timeout(const wire::Request& request,
+                                            const RequestOptions& options) const {
+  Duration response_time{};
+  // A client waits for a trace, which lists the members that it has not reached.
+  if (get_effective_priority(request) != wire::PRIORITY_TRACE) {
+    response_time = std::max(
+        context_.response_times.get_max_response_time(options.targets),
+        context_.neighbors.estimate_round_trip(context_.graph->get_roster(), options.targets));
+  }
+  const Duration extension = response_time >= kMinSlowResponseTime ? 2 * response_time : 0s;
+  return std::min(options.timeout + extension, kMaxRequestTimeout);
+}
+
 void DelegationService::send_request(wire::Request request, RequestOptions options,
                                      AnswerHandler on_answer, CompletionHandler on_done) {
   EventLoop& loop = context_.loop;
@@ -99,9 +114,9 @@ void DelegationService::send_request(wire::Request request, RequestOptions optio
   request.set_send_time_ns(loop.now().time_since_epoch().count());
   if (request.query().has_watch()) context_.window_margins.write_margins(request, loop.now());
   wire::Signed message = signer_.sign(SignatureDomain::kRequest, request.SerializeAsString());
+  const TimePoint deadline = loop.now() + compute_timeout(request, options);
   VerifiedRequest verified =
-      make_verified_request(std::move(request), message, options.reference,
-                            loop.now() + std::min(options.timeout, kMaxRequestTimeout));
+      make_verified_request(std::move(request), message, options.reference, deadline);
 
   const uint64_t id = next_request_id_++;
   if (verified.request->query().forwards_on_match()) {

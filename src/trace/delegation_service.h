@@ -41,6 +41,9 @@ class DelegationService final : public Requester {
   void send_request(wire::Request request, RequestOptions options, AnswerHandler on_answer,
                     CompletionHandler on_done) override;
   bool is_one_way() const override;
+  std::vector<Asn> list_slow_members() const override {
+    return context_.response_times.list_slow_members();
+  }
 
   SurveyService& get_surveys() { return surveys_; }
 
@@ -55,6 +58,7 @@ class DelegationService final : public Requester {
 
   template <typename Request>
   void start_request(RequestTable<Request>& table, uint64_t id);
+  Duration compute_timeout(const wire::Request& request, const RequestOptions& options) const;
   void handle_delegation(const NodeId& sender, wire::Delegation& delegation);
   Result<VerifiedRequest> verify_delegation(const wire::Delegation& delegation,
                                             const PeerStatus& sender_status) const;

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "trace/member_outcome.h"
+#include "trace/response_time_table.h"
 #include "trace/surveying_requester.h"
 
 namespace bifrost {
@@ -114,6 +115,33 @@ std::vector<Asn> NeighborMonitor::list_unavailable_neighbors(const Roster& roste
   std::ranges::copy_if(member->neighbors, std::back_inserter(unavailable_neighbors_),
                        [&](Asn asn) { return !is_available(*roster.find_member(asn)); });
   return unavailable_neighbors_;
+}
+
+Duration NeighborMonitor::estimate_round_trip(const Roster& roster,
+                                              std::span<const Asn> targets) const {
+  const Member* local_member = roster.find_member(transport_.get_local_node().asn);
+  if (local_member == nullptr) return 0s;
+  // Of the fastest connected replica.
+  const auto find_round_trip = [&](Asn asn) {
+    std::optional<Duration> round_trip;
+    const Member* member = roster.find_member(asn);
+    if (member == nullptr || member == local_member) return round_trip;
+    for (const ManagerAddress& manager : member->managers) {
+      if (const auto status = transport_.get_peer_status({asn, Role::kManager, manager.name}))
+        round_trip = std::min(round_trip.value_or(Duration::max()), status->round_trip);
+    }
+    return round_trip;
+  };
+  std::optional<Duration> min_round_trip;
+  for (const Asn asn : local_member->neighbors) {
+    if (const auto round_trip = find_round_trip(asn))
+      min_round_trip = std::min(min_round_trip.value_or(Duration::max()), *round_trip);
+    if (min_round_trip && *min_round_trip < kMinSlowResponseTime) break;
+  }
+  Duration max_round_trip = min_round_trip.value_or(0s);
+  for (const Asn asn : targets.empty() ? std::span(local_member->neighbors) : targets)
+    max_round_trip = std::max(max_round_trip, find_round_trip(asn).value_or(0s));
+  return max_round_trip;
 }
 
 std::vector<std::optional<uint32_t>> NeighborMonitor::list_replica_revisions(

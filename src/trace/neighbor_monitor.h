@@ -66,6 +66,10 @@ class NeighborMonitor {
 
   // True when a manager of `member` outside `excluded` answers heartbeats and is not late.
   bool is_available(const Member& member, const std::set<NodeId>& excluded = {}) const;
+  // Returns what the heartbeats show of the round trip to the slowest of `targets`, or of all
+  // members if it is empty. A member that is no neighbor is behind one. May return any value under
+  // kMinSlowResponseTime for another such value.
+  Duration estimate_round_trip(const Roster& roster, std::span<const Asn> targets) const;
   // At a hub, the result may be up to 50 ms old.
   std::vector<Asn> list_unavailable_neighbors(const Roster& roster) const;
   // Returns the protocol revision of each other manager of the local member, or nullopt for one

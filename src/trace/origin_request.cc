@@ -31,6 +31,7 @@ OriginRequest::OriginRequest(DelegationContext& context, const Signer& signer,
       graph_(context.graph),
       request_(std::move(request)),
       send_time_(context.loop.now()),
+      overdue_delay_(std::min(options.timeout, kMaxRequestTimeout) / 2),
       is_broadcast_(options.targets.empty() && !request_.request->query().forwards_on_match()),
       on_answer_(std::move(on_answer)),
       on_done_(std::move(on_done)),
@@ -67,11 +68,12 @@ void OriginRequest::start() {
       remote_targets.push_back(asn);
     }
   }
-  router_.start(remote_targets);
+  router_.start(remote_targets, overdue_delay_);
 }
 
 void OriginRequest::add_local_outcome(MemberOutcome outcome) {
   router_.follow_matches(outcome);
+  context_.record_response_time(request_, request_.origin, send_time_);
   if (!outcome) {
     add_failure(std::move(outcome.error()));
   } else if (const Result<> result = add_answer(*outcome); !result) {
@@ -83,7 +85,9 @@ void OriginRequest::add_local_outcome(MemberOutcome outcome) {
 void OriginRequest::add_forwarded_outcome(MemberOutcome outcome) {
   const Asn asn = outcome ? Asn{outcome->signer_asn()} : outcome.error().asn;
   if (answered_.contains(asn) || failures_.contains(asn)) return;
-  if ((!outcome || !add_answer(*outcome)) && on_no_route_) on_no_route_(asn);
+  if (outcome && add_answer(*outcome))
+    return context_.record_response_time(request_, asn, send_time_);
+  if (on_no_route_) on_no_route_(asn);
 }
 
 void OriginRequest::add_forwarded_targets(Asn responder, const wire::QueryAnswer& answer) {
@@ -203,6 +207,13 @@ void OriginRequest::record_failed_hops(Asn responder, const wire::Answer& answer
                                        std::move(asns), send_time_);
 }
 
+// The heartbeats of a prompt neighbor give its round trip, so its silence has another cause.
+void OriginRequest::record_timeout(Asn asn) {
+  const Member* member = graph_->get_roster().find_member(asn);
+  if (member != nullptr && !context_.neighbors.is_available(*member))
+    context_.record_response_time(request_, asn, send_time_);
+}
+
 void OriginRequest::add_unknown_members(Asn responder, const wire::Answer& answer) {
   if (answer.roster_version() <= request_.request->roster_version()) return;
   const size_t max_failure_count = failures_.size() + kMaxClaimedMemberCount;
@@ -233,7 +244,10 @@ void OriginRequest::finish_request() {
   for (const Asn asn : pending_) failures_[asn] = {asn, wire::FAILURE_REASON_TIMEOUT};
   std::vector<MemberFailure> failures;
   failures.reserve(failures_.size());
-  for (auto& [asn, failure] : failures_) failures.push_back(std::move(failure));
+  for (auto& [asn, failure] : failures_) {
+    if (failure.reason == wire::FAILURE_REASON_TIMEOUT) record_timeout(asn);
+    failures.push_back(std::move(failure));
+  }
   static auto& unreached =
       get_counter("members_unreached_total", "Members without an answer, summed over requests.");
   unreached.Increment(failures.size());

@@ -32,6 +32,7 @@ class OriginRequest {
   std::optional<MemberFailure> check_body(Asn responder, const wire::Answer& answer) const;
   Result<> add_answer(const wire::Signed& message);
   void record_failed_hops(Asn responder, const wire::Answer& answer);
+  void record_timeout(Asn asn);
   void add_unknown_members(Asn responder, const wire::Answer& answer);
   void add_forwarded_targets(Asn responder, const wire::QueryAnswer& answer);
   void add_failure(MemberFailure failure);
@@ -43,6 +44,7 @@ class OriginRequest {
   std::shared_ptr<const RoutingGraph> graph_;  // Holds the roster that the targets came from.
   VerifiedRequest request_;
   TimePoint send_time_;
+  Duration overdue_delay_;  // A slow member extends the deadline, but not the others' hedges.
   bool is_broadcast_;
   Requester::AnswerHandler on_answer_;
   Requester::CompletionHandler on_done_;

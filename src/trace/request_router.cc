@@ -36,7 +36,7 @@ RequestRouter::RequestRouter(DelegationContext& context, const VerifiedRequest& 
       callbacks_(std::move(callbacks)),
       start_time_(context.loop.now()) {}
 
-void RequestRouter::start(const std::vector<Asn>& targets) {
+void RequestRouter::start(const std::vector<Asn>& targets, Duration overdue_delay) {
   if (targets.empty()) return;
   RouteTree routes(request_.origin);
   if (!follows_matches(request_)) {
@@ -51,7 +51,7 @@ void RequestRouter::start(const std::vector<Asn>& targets) {
   if (context_.duplicates_first_rounds && request_.priority == wire::PRIORITY_FIRST_ROUND) {
     start_duplicate_task(targets);
   }
-  overdue_timer_ = context_.loop.schedule((request_.deadline - start_time_) / 2, [this] {
+  overdue_timer_ = context_.loop.schedule(overdue_delay, [this] {
     is_overdue_ = true;
     schedule_update();
   });
@@ -97,7 +97,7 @@ void RequestRouter::start_task(Paths paths, uint32_t replica_offset) {
   for (auto& [asn, path] : paths) {
     for (const Hop hop : path) routes.add_hop(hop);
     asns.push_back(asn);
-    targets_.at(asn).attempts.push_back({std::move(path), task_index});
+    targets_.at(asn).attempts.push_back({std::move(path), task_index, context_.loop.now()});
   }
   in_flight_count_ += asns.size();
   DelegationTask::Callbacks callbacks{
@@ -122,6 +122,8 @@ Result<> RequestRouter::handle_answer(size_t task_index, wire::Signed& answer) {
   BIFROST_TRY(callbacks_.on_answer(answer));
   const Target target = std::move(targets_.extract(asn).mapped());
   for (const Attempt& attempt : target.attempts) {
+    if (attempt.task_index == task_index)
+      context_.record_response_time(request_, asn, attempt.start_time);
     if (!attempt.is_in_flight) continue;
     --in_flight_count_;
     tasks_[attempt.task_index].cancel_target(asn);

@@ -34,7 +34,8 @@ class RequestRouter {
                 Callbacks callbacks);
 
   // `targets` are distinct members of the roster and exclude the local one.
-  void start(const std::vector<Asn>& targets);
+  // After `overdue_delay`, a member without an answer is also tried on another route.
+  void start(const std::vector<Asn>& targets, Duration overdue_delay);
   // See DelegationTask::follow_matches().
   void follow_matches(const MemberOutcome& local_outcome);
   // Reports the latest failure, or else a timeout, for each target without an outcome.
@@ -46,6 +47,7 @@ class RequestRouter {
   struct Attempt {
     HopPath path;
     size_t task_index = 0;
+    TimePoint start_time;
     bool is_in_flight = true;
   };
 

@@ -19,7 +19,8 @@ inline constexpr Duration kMaxRequestTimeout = 10s;
 struct RequestOptions {
   std::vector<Asn> targets;  // Empty: every member of the roster, the local one included.
   TimeEstimate reference;    // The instant from which the request's ages count back.
-  // An upper bound. A member that is known to be down is reported without waiting for it.
+  // For members that answer promptly. Except for a trace, it grows with the targets' measured
+  // response times. A member that is known to be down is reported without waiting for it.
   Duration timeout = 3s;
   // Optional. Tells the caller not to wait for a member, because every route to it has a failed hop
   // or enters a member that is probably down. The member may still answer, and the call may repeat.
@@ -59,6 +60,9 @@ class Requester {
   // True while no neighbor is heard, but orders still leave. They then fail without an answer,
   // although they may take effect.
   virtual bool is_one_way() const { return false; }
+
+  // The members whose recent answers took seconds or timed out, sorted by ASN.
+  virtual std::vector<Asn> list_slow_members() const { return {}; }
 
   // Shared by all callers that keep answers.
   AnswerBudget& get_answer_budget() { return answer_budget_; }

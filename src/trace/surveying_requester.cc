@@ -27,6 +27,8 @@ constexpr Duration kDeferredBatchDelay = 700ms;
 // other incidents in a burst. So it starts this long after the query, per member and such incident.
 constexpr Duration kSurveyDelayPerMember = 300us;
 constexpr Duration kMaxSurveyDelay = 2500ms;
+// More slow members than this indicate overload, to which their lookups would add.
+constexpr size_t kMaxUnsurveyedSlowMemberCount = 8;
 
 bool places_limits(const wire::Request& request) {
   return request.priority() == wire::PRIORITY_FIRST_ROUND && request.query().has_limit_request();
@@ -118,6 +120,7 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
     static auto& surveys = get_counter("surveys_total", "Queries that included a survey.");
     surveys.Increment();
     has_sent_survey_ = true;
+    send_samples_to_slow_members();
     const auto self = shared_from_this();
     surveyor_.start_survey(
         survey_,
@@ -142,6 +145,19 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
     std::vector<Asn> asns;
     std::ranges::set_difference(targets, surveyed_members_, std::back_inserter(asns));
     return asns;
+  }
+
+  // The two surveys and the samples would take such a member three round trips.
+  void send_samples_to_slow_members() {
+    const std::vector<Asn> slow_members = requester_.list_slow_members();
+    if (slow_members.empty() || slow_members.size() > kMaxUnsurveyedSlowMemberCount ||
+        compute_overload_allowance(loop_.get_scheduling_delay()) > 0s) {
+      return;
+    }
+    std::ranges::set_intersection(list_unsurveyed_members(), slow_members,
+                                  std::back_inserter(candidates_));
+    std::ranges::copy(candidates_, std::back_inserter(surveyed_members_));
+    send_samples();
   }
 
   void handle_verdict(Asn responder, wire::SurveyVerdict verdict) {

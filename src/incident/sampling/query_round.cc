@@ -220,8 +220,10 @@ class QueryRound : public std::enable_shared_from_this<QueryRound> {
       schedule_outcome(compute_answer_wait());
     } else if (awaited_members_.size() < member_count_ / 2) {
       schedule_outcome(std::max(min_overdue_delay_, elapsed));
-    } else if (get_lifetime() > timeout_) {
-      schedule_outcome(std::max(min_overdue_delay_, timeout_ - elapsed));
+    } else {
+      // The requester extends the timeout for slow members. Otherwise its completion comes first.
+      const Duration margin = get_lifetime() > timeout_ ? 0s : kProbeFailureDelay;
+      schedule_outcome(std::max(min_overdue_delay_, timeout_ + margin - elapsed));
     }
   }
 

@@ -123,7 +123,11 @@ class SurveyingRequesterTest : public testing::Test, private Requester, private 
   std::map<uint32_t, wire::SurveyVerdict> verdicts_;
   std::optional<SurveyOptions> survey_options_;
 
+  std::vector<Asn> slow_members_;
+
  private:
+  std::vector<Asn> list_slow_members() const override { return slow_members_; }
+
   void start_survey(wire::Query /*query*/, SurveyOptions options, VerdictHandler on_verdict,
                     std::function<void()> on_done) override {
     survey_options_ = std::move(options);
@@ -168,6 +172,25 @@ TEST_F(SurveyingRequesterTest, AccountsForEveryMemberAcrossBothPhases) {
   EXPECT_THAT(failed_, ElementsAre(3, 4, 5));
   EXPECT_EQ(surveys.get_increase(), 1);
   EXPECT_EQ(survey_candidates.get_increase(), 3);
+}
+
+TEST_F(SurveyingRequesterTest, SlowMemberGetsTheSamplesWithoutASurvey) {
+  slow_members_ = {Asn{7}};
+  send_query(kMinSurveyMemberCount, 1000);
+  EXPECT_EQ(calls_.at(0).request.query().samples().ages_ms_size(), 1000);
+  EXPECT_EQ(calls_.at(0).options.targets, slow_members_);
+  EXPECT_EQ(survey_options_->targets.size(), kMinSurveyMemberCount - 1);
+  EXPECT_EQ(calls_.at(1).options.excluded_members, slow_members_);
+  calls_.at(1).on_done({});
+  calls_.at(0).on_done({{.asn = {7}}});
+  EXPECT_THAT(failed_, ElementsAre(7));
+}
+
+TEST_F(SurveyingRequesterTest, ManySlowMembersAreSurveyed) {
+  for (uint32_t asn = 1; asn <= 20; ++asn) slow_members_.push_back({asn});
+  send_query(kMinSurveyMemberCount, 1000);
+  ASSERT_EQ(calls_.size(), 1);
+  EXPECT_TRUE(calls_.at(0).request.query().is_survey());
 }
 
 TEST_F(SurveyingRequesterTest, MemberWithAGapAndNoTrafficGetsNoSamples) {
