@@ -63,7 +63,7 @@ class IncidentDriver {
   const LeaseSet& get_leases() const { return leases_; }
   const AggregateScope& get_aggregate_scope() const { return aggregate_scope_; }
   wire::IncidentFindings get_findings() const;
-  const std::vector<UnreachedMember>& get_unreached() const { return rounds_.get_uncovered(); }
+  std::vector<UnreachedMember> get_unreached() const { return scheduler_.list_uncovered_members(); }
   // True while rules account for the flood and nothing changes. See FloodBalance.
   bool is_steady() const { return scheduler_.is_steady(); }
   bool is_flooded() const;

@@ -19,6 +19,12 @@ void HistoryQueue::remove_expired(TimePoint now) {
   std::erase_if(end_times_, [&](TimePoint time) { return time <= now - kMaxFloodSampleAge; });
 }
 
+bool HistoryQueue::overlaps_range(TimePoint start_time, TimePoint end_time) const {
+  return std::ranges::any_of(end_times_, [&](TimePoint time) {
+    return time >= start_time && time - kHistoryStep < end_time;
+  });
+}
+
 TimePoint HistoryQueue::take_end_time(TimePoint now) {
   auto next = std::ranges::min_element(end_times_);
   if (*next > now - kMaxFloodSampleAge + kEvidenceWindow) next = end_times_.begin();

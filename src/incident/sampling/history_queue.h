@@ -24,6 +24,7 @@ class HistoryQueue {
   void repeat_last_interval() { end_times_.push_front(last_end_time_); }
   void remove_expired(TimePoint now);
 
+  bool overlaps_range(TimePoint start_time, TimePoint end_time) const;
   bool is_empty() const { return end_times_.empty(); }
   // Removes the first interval, or the oldest if it would expire before its turn, and returns its
   // end. The queue must not be empty.

@@ -18,6 +18,10 @@ constexpr double kMeanRateGain = 0.05;  // Per poll.
 // Samples show the effect of new limits only after this time. See journal/incident-latency.md.
 constexpr Duration kLimitSettlingTime = 1s;
 constexpr Duration kHistoryRoundInterval = 700ms;
+// A missed round is repeated after one to three times this. The incidents that share a busy link
+// and have no entry yet go first.
+constexpr Duration kFirstEntryRepeatDelay = 1s;
+constexpr Duration kFurtherEntryRepeatDelay = 4s;
 
 }  // namespace
 
@@ -35,7 +39,14 @@ RoundScheduler::RoundScheduler(const DriverEnvironment& environment,
 
 void RoundScheduler::advance_time() {
   if (is_urgent()) urgent_time_ = loop_.now();
+  if (!rounds_.get_pacer().is_congested())
+    missed_rounds_.queue_due_repetitions(history_, loop_.now());
   history_.remove_expired(loop_.now());
+  missed_rounds_.remove_expired(loop_.now());
+  if (!rounds_.is_round_outstanding() && !monitor_.is_measuring() &&
+      !streams_.history.unsent_samples && !streams_.history.is_second_look_due) {
+    missed_rounds_.remove_repeated_rounds(history_);
+  }
   // Without a name, the first rounds cover a flood that has only just begun.
   is_steady_ = balance_.are_samples_explained() && !needs_samples() && !has_recent_recovery() &&
                (has_named_entry_ || loop_.now() > start_time_ + kEvidenceWindow) &&
@@ -241,6 +252,7 @@ void RoundScheduler::record_round_start(SampleStream& stream) {
 
 void RoundScheduler::record_round_outcome(SampleStream& stream, const RoundOutcome& outcome,
                                           bool has_new_name) {
+  record_missed_round(stream, outcome);
   if (&stream == &streams_.own) balance_.record_round(outcome.start_time);
   if (has_new_name && &stream == &streams_.own) stream.schedule.record_new_name(loop_.now());
   has_history_name_ |= has_new_name && &stream == &streams_.history;
@@ -253,6 +265,19 @@ void RoundScheduler::record_round_outcome(SampleStream& stream, const RoundOutco
     next_evaluation_time_ = std::max(
         next_evaluation_time_, outcome.start_time + get_min_repeat_interval(get_member_count()));
   }
+}
+
+void RoundScheduler::record_missed_round(const SampleStream& stream, const RoundOutcome& outcome) {
+  missed_rounds_.record_answers(outcome);
+  if ((&stream != &streams_.own && &stream != &streams_.history) ||
+      outcome.result->get_sample_count() == 0 ||
+      outcome.result->get_samples().get_oldest_time() > urgent_time_) {
+    return;
+  }
+  const Duration delay = has_named_entry_ ? kFurtherEntryRepeatDelay : kFirstEntryRepeatDelay;
+  const Duration jitter(outcome.unreached.empty() ? 0
+                                                  : loop_.generate_random() % (2 * delay).count());
+  missed_rounds_.record_outcome(outcome, loop_.now() + delay + jitter);
 }
 
 void RoundScheduler::handle_recoveries() {

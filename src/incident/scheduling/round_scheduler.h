@@ -7,6 +7,7 @@
 #include "incident/sampling/round_sender.h"
 #include "incident/sampling/victim_monitor.h"
 #include "incident/scheduling/flood_balance.h"
+#include "incident/scheduling/missed_rounds.h"
 
 namespace bifrost {
 
@@ -42,6 +43,10 @@ class RoundScheduler {
   bool has_priority(const SampleStream& stream) const;
   size_t get_sample_count(const SampleStream& stream) const;
   HistoryQueue& get_history() { return history_; }
+  // The members that the findings do not cover (P1).
+  std::vector<UnreachedMember> list_uncovered_members() const {
+    return missed_rounds_.add_missing_members(rounds_.get_uncovered());
+  }
   bool has_requested_profile() const { return has_requested_profile_; }
   // When a probe of the victim last answered.
   TimePoint get_measurement_time() const { return measurement_time_; }
@@ -67,6 +72,7 @@ class RoundScheduler {
   bool is_urgent() const;
   bool is_urgent(const SampleStream& stream) const;
   TimePoint get_history_due_time() const;
+  void record_missed_round(const SampleStream& stream, const RoundOutcome& outcome);
   void detect_rise(const Measurement& measurement, double sought_pps);
 
   DriverEnvironment environment_;
@@ -91,6 +97,7 @@ class RoundScheduler {
   bool awaits_recovered_member_ = false;
   TokenBucket reset_budget_;
   HistoryQueue history_{start_time_ - kMaxSampledDuration};
+  MissedRounds missed_rounds_;
   bool has_history_name_ = false;  // A round of the history has named an entry.
   TimePoint measurement_time_ = start_time_;
   TimePoint sampling_time_ = start_time_;  // Of the victim's latest samples.
