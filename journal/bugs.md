@@ -30,6 +30,10 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Traces and paths
 
+- [An ended flood was never named if its round got `busy`](bug-busy-round-is-never-repeated.md)
+- [A busy manager answered "not seen" for a capture with a wrong clock](bug-busy-time-check-gives-not-seen.md)
+- [Clients behind a queue of seconds were named and limited](bug-queued-acks-look-like-a-flood.md)
+- [A member or probe with a round trip of seconds was never named or limited](bug-slow-member-is-never-limited.md)
 - [`bifrost trace --time any` reported expired packets as not seen](bug-any-time-trace-hides-expiry.md)
 - [A trace with a wrong clock reported expired packets as not seen](bug-expired-packets-not-seen.md)
 - [A SYN proxy at the victim's member hid a flood](bug-filtered-flood-not-sampled.md)

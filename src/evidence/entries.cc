@@ -64,8 +64,9 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
       candidate.complete_times[*group_index].push_back(samples.samples[index].time);
     }
   }
-  // A rule on a link with transit must leave room for the clients among it too.
   const LinkObservation* link = round.result->find_link(candidate.entry.key.link);
+  candidate.entry.queue_delay = std::max(candidate.entry.queue_delay, link->queue_delay);
+  // A rule on a link with transit must leave room for the clients among it too.
   if (!link->has_transit()) return;
   const HandshakeScale transit_scale(samples, link->matched_samples);
   for (const uint32_t index : link->matched_samples) {

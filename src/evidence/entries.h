@@ -30,6 +30,7 @@ struct ConfirmedEntry {
   double delivered_pps = 0;    // Zero if the weights are only relative.
   // For a link with transit: the most that can have entered behind it, by the latest counts.
   double max_own_pps = 0;
+  Duration queue_delay{};  // The longest LinkObservation::queue_delay of its rounds.
   bool has_reentries = false;
   double reentry_fraction = 0;  // Of its samples.
   bool is_in_latest_round = false;

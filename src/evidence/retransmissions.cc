@@ -15,6 +15,11 @@ constexpr size_t kMinRetransmissionCount = 2;
 constexpr double kMinRetransmittedFraction = 0.1;
 // After this time without answers, clients exceed that fraction in a whole window of samples.
 constexpr Duration kMaxRetransmissionSignDelay = 3s;
+// A probe waits at least this long for every ACK.
+constexpr Duration kMinAckQueueDelay = 200ms;
+// A probe learns to wait longer, but hardly beyond 4 s if the clients retransmit. Some of them then
+// keep failing. A measured queue delay is up to 1.5 s under the true one.
+constexpr Duration kMinUnlearnedQueueDelay = 2500ms;
 
 // The ports with the sequence number, which decide most comparisons, and the source.
 using SynKey = std::pair<uint64_t, IpAddress>;
@@ -57,6 +62,11 @@ size_t count_retransmissions(std::span<const Sample> samples) {
     first = end;
   }
   return count;
+}
+
+bool lacks_completions(const FailureInterval& failures) {
+  return failures.total_failure_count > 0 &&
+         failures.complete_count <= failures.total_failure_count / 10;
 }
 
 }  // namespace
@@ -129,8 +139,13 @@ FailureInterval find_failure_interval(std::vector<TimePoint> incomplete_times,
 }
 
 bool shows_stalled_handshakes(const FailureInterval& failures, TimePoint now) {
-  return failures.total_failure_count > 0 && failures.start >= now - kMaxRetransmissionSignDelay &&
-         failures.complete_count <= failures.total_failure_count / 10;
+  return lacks_completions(failures) && failures.start >= now - kMaxRetransmissionSignDelay;
+}
+
+bool may_have_queued_acks(const FailureInterval& failures, Duration queue_delay) {
+  return lacks_completions(failures)
+             ? queue_delay >= kMinAckQueueDelay
+             : failures.total_failure_count > 0 && queue_delay >= kMinUnlearnedQueueDelay;
 }
 
 }  // namespace bifrost

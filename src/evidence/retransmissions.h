@@ -40,4 +40,8 @@ FailureInterval find_failure_interval(std::vector<TimePoint> incomplete_times,
 // delay does not.
 bool shows_stalled_handshakes(const FailureInterval& failures, TimePoint now);
 
+// The same at any age, on a link whose packets wait for `queue_delay` on their way to the victim.
+// An ACK waits as long as its SYN did, and may come after the probe has reported the outcome.
+bool may_have_queued_acks(const FailureInterval& failures, Duration queue_delay);
+
 }  // namespace bifrost

@@ -102,6 +102,7 @@ void RoundResult::add_answer(Asn responder, const wire::QueryAnswer& answer) {
           .unknown_samples = decode_indexes(result.unknown(), get_sample_count()),
           .expected_false_matches = result.expected_false_matches(),
           .window_expected_false_matches = result.window_expected_false_matches(),
+          .queue_delay = measure_queue_delay(result),
           .has_gap = !result.gaps().empty(),
           .partial_loss_fraction = get_partial_loss_fraction(result),
       });
@@ -146,6 +147,22 @@ void RoundResult::decode_matches(const wire::DirectionResult& result, size_t max
   for (uint32_t sample = 0; sample < is_matched.size(); ++sample) {
     if (is_matched[sample]) observation.matched_samples.push_back(sample);
   }
+}
+
+Duration RoundResult::measure_queue_delay(const wire::DirectionResult& result) const {
+  if (samples_.path_delay <= kMaxPathDelay || result.matches().empty()) return 0s;
+  // The newest bucket of a packet with copies gives a lower bound for each of them.
+  std::vector<Duration> delays(get_sample_count(), Duration::max());
+  for (const wire::BucketMatches& bucket : result.matches()) {
+    const TimePoint end_time = query_time_ - 1ms * bucket.end_age_ms();
+    for (const uint32_t sample : decode_indexes(bucket.samples(), get_sample_count()))
+      delays[sample] = std::min(delays[sample], samples_.samples[sample].time - end_time);
+  }
+  std::erase(delays, Duration::max());
+  if (delays.empty()) return 0s;
+  const auto decile = delays.begin() + std::ssize(delays) / 10;
+  std::ranges::nth_element(delays, decile, std::greater{});
+  return std::clamp<Duration>(*decile - samples_.error_before, 0s, samples_.path_delay);
 }
 
 const MemberObservation* RoundResult::find_member(Asn asn) const {

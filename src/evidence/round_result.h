@@ -47,6 +47,9 @@ struct LinkObservation {
   std::vector<MatchedTrial> matched_trials;
   double expected_false_matches = 0;         // Of this round's trials.
   double window_expected_false_matches = 0;  // Of every trial that the probe counted.
+  // A tenth of the matched packets took at least this long from here to their sample. It is
+  // measured only in a widened search window.
+  Duration queue_delay{};
   bool has_gap = false;
   // The part of its packets that the probe has lost, if it recorded enough to confirm the link in
   // each of its gaps. Otherwise 0.
@@ -144,6 +147,7 @@ class RoundResult {
  private:
   void decode_matches(const wire::DirectionResult& result, size_t max_trial_count,
                       LinkObservation& observation);
+  Duration measure_queue_delay(const wire::DirectionResult& result) const;
 
   Asn origin_;
   TimePoint query_time_ = TimePoint::min();

@@ -213,7 +213,8 @@ LinkTraffic build_traffic(const PlanInput& input, const LeaseIndex& lease_index,
     traffic.unserved_pps =
         std::max(0.0, traffic.unserved_pps - kMaxSynsPerDelayedClient * traffic.client_pps);
   }
-  const bool has_outage = input.streams.front()->shows_outage(entry.key.link, evidence, traffic);
+  const bool has_outage = input.streams.front()->shows_outage(entry.key.link, evidence, traffic) ||
+                          may_have_queued_acks(evidence.failures, entry.queue_delay);
   traffic.has_stalled_handshakes |= has_outage;
   traffic.has_final_handshakes =
       traffic.incomplete_count > 0 && !has_outage && !drops_acks &&

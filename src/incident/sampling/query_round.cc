@@ -326,7 +326,9 @@ void run_query_round(EventLoop& loop, Requester& requester, RoundRequest request
   query.set_requests_headers(is_sampling_round(request));
   if (request.settings_version) *query.mutable_settings_version() = *request.settings_version;
   if (request.subscription) *query.mutable_subscription() = *request.subscription;
-  if (request.limit_request) *query.mutable_limit_request() = std::move(*request.limit_request);
+  // A member that decides alone would take queued ACKs for lost, and retransmissions for a flood.
+  if (request.limit_request && result->get_samples().path_delay <= kMaxPathDelay)
+    *query.mutable_limit_request() = std::move(*request.limit_request);
   RequestOptions options{.reference = {now}};
   if (!request.is_alliance_wide) {
     options.targets.assign(request.members.begin(), request.members.end());

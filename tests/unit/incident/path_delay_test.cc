@@ -104,6 +104,67 @@ TEST_F(PathDelayTest, KnownIssueDelayOfOver30SecondsNamesATransitLink) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_named_links().contains("a-b")), "a-b");
 }
 
+TEST_F(PathDelayTest, PulseThatHasLeftTheUpstreamLinksIsTracedThroughAQueue) {
+  unprobed_ends_ = {"b-edge@b"};
+  start_alliance();
+  Flow& pulse = add_queued_flow(kFromC, 2000, "a-b@b", 10s);
+  run_for(2s);
+  pulse.pps = 0;
+  run_for(6s);
+  open_incident();
+  run_for(10s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+  EXPECT_FALSE(get_limited_links().contains("a-b"));
+}
+
+TEST_F(PathDelayTest, PulseThatHasLeftTheUpstreamMemberIsTracedThroughAQueue) {
+  start_alliance();
+  Flow& pulse = add_queued_flow(kFromC, 2000, "a-b@a", 10s);
+  run_for(2s);
+  pulse.pps = 0;
+  run_for(6s);
+  open_incident();
+  run_for(10s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+  EXPECT_FALSE(get_limited_links().contains("a-b"));
+}
+
+TEST_F(PathDelayTest, GrowingQueueDoesNotNameAnOutboundLink) {
+  unprobed_ends_ = {"b-edge@b"};
+  start_alliance();
+  Flow& flood = add_queued_flow(kFromC, 2000, "a-b@b", 100ms);
+  for (int step = 0; step < 1000; ++step)
+    loop_.post_after(20ms * step, [&flood] { flood.queue_delay += 10ms; });
+  open_incident();
+  expect_only_entries({"c-edge"}, 30s);
+}
+
+TEST_F(PathDelayTest, ClientsWhoseAcksAreQueuedAreNoFlood) {
+  traffic_.are_answers_visible = true;
+  Flow& clients = add_clients(kFromD, 200);
+  clients.spec.retransmits = false;
+  start_alliance();
+  run_for(8s);
+  clients.queue_end = "a-d@d";
+  clients.queue_delay = 10s;
+  run_for(10s);
+  add_flow(kFromC, 3000);
+  open_incident();
+  expect_only_entries({"c-edge"}, 25s);
+}
+
+TEST_F(PathDelayTest, SynFloodBesideQueuedClientsIsLimited) {
+  traffic_.are_answers_visible = true;
+  Flow& clients = add_clients(kFromD, 200);
+  start_alliance();
+  clients.queue_end = "a-d@d";
+  clients.queue_delay = 10s;
+  add_queued_flow(kFromD, 3000, "a-d@d", 10s);
+  run_for(10s);
+  open_incident();
+  expect_only_entries({"d-edge"}, 10s);
+}
+
 TEST_F(PathDelayTest, EntryBehindAQueueHasItsShare) {
   start_alliance();
   add_queued_flow(kFromC, 3000, "a-b@a", 3s);
