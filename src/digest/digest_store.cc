@@ -227,6 +227,8 @@ class DigestStoreImpl final : public DigestStore {
     return sync_queue_.get_sealed_through();
   }
 
+  PacketRate get_link_rate() const override { return options_.link_rate; }
+
   size_t get_memory_usage_bytes() const override {
     size_t usage = get_open_bucket_bytes();
     for (const DirectionState& state : directions_) {

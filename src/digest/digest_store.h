@@ -128,6 +128,8 @@ class DigestStore {
   virtual std::optional<TimePoint> get_sealed_through() const = 0;
 
   virtual size_t get_memory_usage_bytes() const = 0;
+  // DigestStoreOptions::link_rate, which also sizes the probe's other tables.
+  virtual PacketRate get_link_rate() const = 0;
 };
 
 }  // namespace bifrost

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <map>
 #include <ranges>
 #include <set>
@@ -9,6 +10,7 @@
 #include "common/protocol_limits.h"
 #include "packet/header_pattern.h"
 #include "packet/sample_batch.h"
+#include "profile/flow_label.h"
 
 namespace bifrost {
 namespace {
@@ -168,6 +170,7 @@ Result<wire::NormalProfile> merge_profiles(SampleResponses responses, double sca
     if (profile.ceilings_pps().empty()) return wire::NormalProfile();
     parts.push_back({profile.samples()});
     merged.set_learned_ms(std::min(merged.learned_ms(), profile.learned_ms()));
+    merged.set_unseen_pps(merged.unseen_pps() + float(scale) * profile.unseen_pps());
     add_rates(profile.ceilings_pps(), scale, *merged.mutable_ceilings_pps());
   }
   for (float& pps : *merged.mutable_ceilings_pps()) {
@@ -224,49 +227,34 @@ void merge_flow_reports(SampleResponses responses, double scale, wire::SampleRes
 }
 
 Result<wire::SampleResponse> merge_flow_matches(SampleResponses responses) {
-  struct Match {
-    wire::FlowRole role = wire::FLOW_ROLE_NONE;
-    float sent_pps = 0;
-  };
-  std::map<Direction, std::map<uint32_t, Match>> matches;
+  std::map<Direction, std::vector<FlowMatch>> sums;
   for (const wire::SampleResponse& response : responses) {
     for (const wire::FlowMatches& part : response.flow_matches()) {
-      BIFROST_ASSIGN(const auto indexes, decode_index_set(part.samples(), kMaxSamplesPerQuery));
-      if (std::ssize(indexes) != part.roles_size() || part.roles_size() != part.sent_pps_size()) {
-        return make_input_error("flow_matches has lists of different sizes");
-      }
-      auto& direction_matches = matches[part.direction()];
-      for (int position = 0; position < part.roles_size(); ++position) {
-        Match& match = direction_matches[indexes[position]];
-        match = {std::max(match.role, part.roles(position)),
-                 match.sent_pps + part.sent_pps(position)};
-      }
+      BIFROST_ASSIGN(const auto matches, decode_flow_matches(part, kMaxSamplesPerQuery));
+      std::vector<FlowMatch>& sum = sums[part.direction()];
+      sum.resize(matches.size());
+      for (size_t index = 0; index < matches.size(); ++index) sum[index].merge(matches[index]);
     }
   }
   wire::SampleResponse merged;
-  for (const auto& [direction, direction_matches] : matches) {
-    wire::FlowMatches& message = *merged.add_flow_matches();
-    message.set_direction(direction);
-    std::vector<uint32_t> indexes;
-    for (const auto& [index, match] : direction_matches) {
-      indexes.push_back(index);
-      message.add_roles(match.role);
-      message.add_sent_pps(match.sent_pps);
-    }
-    *message.mutable_samples() = encode_index_set(indexes);
-  }
+  for (const auto& [direction, matches] : sums)
+    *merged.add_flow_matches() = encode_flow_matches(direction, matches);
   return merged;
 }
 
 Result<wire::SampleResponse> merge_found_acks(SampleResponses responses) {
-  std::set<uint32_t> found;
-  for (const wire::SampleResponse& response : responses) {
-    BIFROST_ASSIGN(const auto indexes,
-                   decode_index_set(response.found_acks(), kMaxSamplesPerQuery));
-    found.insert(indexes.begin(), indexes.end());
-  }
+  const auto unite_sets = [&](const auto& get_set) -> Result<wire::IndexSet> {
+    std::set<uint32_t> united;
+    for (const wire::SampleResponse& response : responses) {
+      BIFROST_ASSIGN(const auto indexes,
+                     decode_index_set(std::invoke(get_set, response), kMaxSamplesPerQuery));
+      united.insert(indexes.begin(), indexes.end());
+    }
+    return encode_index_set(std::vector(united.begin(), united.end()));
+  };
   wire::SampleResponse merged;
-  *merged.mutable_found_acks() = encode_index_set(std::vector(found.begin(), found.end()));
+  BIFROST_ASSIGN(*merged.mutable_found_acks(), unite_sets(&wire::SampleResponse::found_acks));
+  BIFROST_ASSIGN(*merged.mutable_unknown_acks(), unite_sets(&wire::SampleResponse::unknown_acks));
   return merged;
 }
 

@@ -5,11 +5,24 @@
 
 namespace bifrost {
 
-void AckHistory::add_acks(std::span<const SegmentKey> acks, TimePoint time) {
+void AckHistory::add_acks(std::span<const SegmentKey> acks, TimePoint time, uint32_t max_rank) {
   if (acks.empty()) return;
-  slices_.push_back({time, {acks.begin(), acks.end()}});
+  slices_.push_back({time, max_rank, {acks.begin(), acks.end()}});
   ack_count_ += acks.size();
-  while (ack_count_ > kMaxAckCount) remove_oldest_slice();
+  while (ack_count_ > kMaxAckCount) {
+    evicted_through_ = slices_.front().time;
+    remove_oldest_slice();
+  }
+}
+
+uint32_t AckHistory::get_max_rank(TimePoint start) const {
+  if (start <= evicted_through_) return 0;
+  uint32_t max_rank = UINT32_MAX;
+  for (const Slice& slice : std::views::reverse(slices_)) {
+    if (slice.time < start) break;
+    max_rank = std::min(max_rank, slice.max_rank);
+  }
+  return max_rank;
 }
 
 void AckHistory::remove_acks_before(TimePoint time) {

@@ -12,6 +12,10 @@ constexpr Duration kMaxCeilingAge = 1h;
 constexpr Duration kMaxCeilingWriteInterval = kMaxCeilingAge / 2;
 constexpr Duration kWriteRetryDelay = 10s;
 constexpr Duration kMaxTimerDelay = 30ms;
+// HostCeilings start once a lasting sampling error has made the ceiling of an idle host this high,
+// which a sample of this resolution does.
+constexpr float kMaxIdleHostCeilingPps = 70;
+constexpr double kMaxPreciseResolution = 2;
 
 }  // namespace
 
@@ -40,6 +44,13 @@ Result<> CeilingKeeper::restore_tables(const wire::StoredCeilings& message) {
   for (const Direction direction : kDirections) {
     BIFROST_ASSIGN(tables[direction], CeilingTable::decode(message.tables(direction), prefixes));
   }
+  std::array<HostCeilings, 2> host_ceilings;
+  for (const Direction direction : kDirections) {
+    if (direction >= message.host_ceilings_size()) break;
+    BIFROST_ASSIGN(host_ceilings[direction],
+                   HostCeilings::decode(message.host_ceilings(direction)));
+  }
+  host_ceilings_ = std::move(host_ceilings);
   tables_ = std::move(tables);
   prefixes_ = prefixes;
   write_time_ -= kMaxCeilingWriteInterval - 1min;  // The ages before and after a restart add up.
@@ -87,6 +98,7 @@ void CeilingKeeper::set_watched_filters(std::span<const TrafficFilter> filters,
     ranges.push_back(to_address_range(filter.destination));
   watched_ranges_ = RangeSet(std::move(ranges));
   for (CeilingTable& table : tables_) table.set_watched_filters(frozen_filters);
+  for (HostCeilings& ceilings : host_ceilings_) ceilings.set_watched_filters(frozen_filters);
 }
 
 std::vector<RecordedSecond> CeilingKeeper::learn_seconds(Direction direction,
@@ -99,18 +111,42 @@ std::vector<RecordedSecond> CeilingKeeper::learn_seconds(Direction direction,
       learn_last_second(direction, rates,
                         last.end <= *end + kMaxTimerDelay ? last.end : last.start);
     }
-    if (!last.is_complete) start = last.end;
+    if (!last.is_complete) {
+      start = last.end;
+      host_ceilings_[direction].discard_counts();
+    }
     if (last.end - start < kMinSecondDuration) continue;
     const RateSample sample = merge_slices({rates.get_slices_since(start).data(), &last + 1});
     if (!is_dominated_by_incidents(sample)) {
+      learn_host_ceilings(direction, sample, start, last.end);
       seconds.push_back(
           {start, last.end, tables_[direction].add_second(sample, last.end - start, last.end)});
       seconds.back().exceeded_ranges.insert(get_watched_ranges());
     }
+    host_ceilings_[direction].discard_counts();
     start = last.end;
   }
   tables_[direction].apply_due_raises(loop_.now());
   return seconds;
+}
+
+// Call before the table learns the same second, whose sampling error must not be inherited.
+void CeilingKeeper::learn_host_ceilings(Direction direction, const RateSample& sample,
+                                        TimePoint start, TimePoint end) {
+  const CeilingTable& table = tables_[direction];
+  HostCeilings& ceilings = host_ceilings_[direction];
+  if (ceilings.is_active()) return ceilings.learn_second(start, end, table.is_learning());
+  if (sample.get_resolution() > kMaxPreciseResolution &&
+      (table.is_learning() || table.get_default_host_ceiling() > kMaxIdleHostCeilingPps)) {
+    ceilings.activate(table);
+  }
+}
+
+std::optional<VectorRates> CeilingKeeper::find_precise_ceilings(Direction direction,
+                                                                const Prefix& destination) const {
+  const std::optional<VectorRates> ceilings = tables_[direction].find_ceilings(destination);
+  if (!ceilings) return std::nullopt;
+  return host_ceilings_[direction].lower_ceilings(destination, *ceilings);
 }
 
 std::optional<TimePoint> CeilingKeeper::get_learning_end(Direction direction) const {
@@ -164,6 +200,7 @@ void CeilingKeeper::write_if_due() {
     message.add_protected_ranges(encode_address_range(range));
   }
   for (const CeilingTable& table : tables_) *message.add_tables() = table.encode();
+  for (const HostCeilings& ceilings : host_ceilings_) message.add_host_ceilings(ceilings.encode());
   file_.start_write(message, std::exchange(legacy_rates_.file_names, {}));
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "probe/ceiling_table.h"
+#include "probe/host_ceilings.h"
 #include "probe/legacy_rates.h"
 #include "probe/rate_table.h"
 #include "probe/snapshot_file.h"
@@ -39,11 +40,19 @@ class CeilingKeeper {
   std::optional<TimePoint> get_learning_end(Direction direction) const;
 
   const CeilingTable& get_table(Direction direction) const { return tables_[direction]; }
+  // While it is active, add each slice's counts before learn_seconds().
+  HostCeilings& get_host_ceilings(Direction direction) { return host_ceilings_[direction]; }
+  // The table's ceilings, lowered by the HostCeilings. Compare them only with rates that are more
+  // precise than the rate table's.
+  std::optional<VectorRates> find_precise_ceilings(Direction direction,
+                                                   const Prefix& destination) const;
 
  private:
   Result<> restore_tables(const wire::StoredCeilings& message);
   void learn_legacy_rates();
   void restart_learning_if_old(int64_t write_time_ms, int64_t write_unix_ms);
+  void learn_host_ceilings(Direction direction, const RateSample& sample, TimePoint start,
+                           TimePoint end);
   RateSample merge_slices(std::span<const RateSlice> slices);
   void learn_last_second(Direction direction, const RateTable& rates, TimePoint end);
   bool is_dominated_by_incidents(const RateSample& sample) const;
@@ -55,6 +64,7 @@ class CeilingKeeper {
   LegacyRates legacy_rates_;
   RangeSet watched_ranges_;
   std::array<CeilingTable, 2> tables_;  // These arrays are indexed by Direction.
+  std::array<HostCeilings, 2> host_ceilings_;
   std::array<TimePoint, 2> learned_through_;
   uint64_t written_version_ = 0;
   TimePoint write_time_;

@@ -7,16 +7,10 @@
 #include <functional>
 
 #include "common/metrics.h"
+#include "probe/ceiling_growth.h"
 
 namespace bifrost {
 namespace {
-
-const float kMaxMinuteGrowth = std::exp2(1.0F / 10);
-const float kMaxMinuteDecay = std::exp2(-1.0F / 120);
-// A base without traffic grows from here.
-constexpr float kMinGrowingPps = 5;
-// 4.5 times the peak behind the base, which leaves room for the jitter of two measurements.
-constexpr float kMaxRaiseFactor = 2.25;
 
 constexpr double kMaxUnseenSampleCount = 3;
 // The margin covers such a rate, so the long tail of a link's destinations needs no entries.
@@ -33,20 +27,6 @@ struct RangeCount {
   AddressRange range;
   VectorRates packet_counts{};
 };
-
-float compute_ceiling(double peak_pps) {
-  return float(2 * peak_pps + kCeilingMarginPps);
-}
-
-// Growth applies to the part above the margin, so that the margin hides no small flood.
-float compute_max_next_base(float base) {
-  const float excess = std::max(base - kCeilingMarginPps, kMinGrowingPps);
-  return kCeilingMarginPps + excess * kMaxMinuteGrowth;
-}
-
-float compute_max_raised(float base) {
-  return (base - kCeilingMarginPps) * kMaxRaiseFactor + kCeilingMarginPps / 2;
-}
 
 void raise_rates(VectorRates& rates, const VectorRates& minimums) {
   std::ranges::transform(rates, minimums, rates.begin(), std::ranges::max);
@@ -423,6 +403,19 @@ VectorRates CeilingTable::sum_ceilings(const AddressRange& range) const {
   }
   add_parts(defaults_[level], std::max(default_count, 0.0));
   return sums;
+}
+
+float CeilingTable::get_default_host_ceiling() const {
+  return std::ranges::max(defaults_[kHost].get_ceilings());
+}
+
+std::vector<std::pair<AddressKey, float>> CeilingTable::list_host_ceilings() const {
+  std::vector<std::pair<AddressKey, float>> ceilings;
+  for (const auto& [range, entry] : entries_) {
+    if (get_level(range) == kHost)
+      ceilings.emplace_back(range.first, std::ranges::max(entry.get_ceilings()));
+  }
+  return ceilings;
 }
 
 std::optional<VectorRates> CeilingTable::find_ceilings(const Prefix& destination) const {

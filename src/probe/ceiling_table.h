@@ -56,6 +56,9 @@ class CeilingTable {
 
   // Returns nullopt unless `destination` is protected and learned.
   std::optional<VectorRates> find_ceilings(const Prefix& destination) const;
+  // These give the highest ceiling of any vector, of the hosts without and with an entry.
+  float get_default_host_ceiling() const;
+  std::vector<std::pair<AddressKey, float>> list_host_ceilings() const;
   const RangeSet& get_unlearned_ranges() const { return unlearned_; }
   bool is_learning() const { return unlearned_.intersect(watched_) != unlearned_; }
   size_t get_entry_count() const { return entries_.size(); }

@@ -20,6 +20,7 @@ constexpr Duration kCheckInterval = 500ms - kTimerTolerance;
 // A few parts of a prefix with this share of its rate are reported instead of the prefix.
 constexpr double kDominantShare = 0.8;
 constexpr size_t kMaxDominantPartCount = 15;
+constexpr std::string_view kHandshakeReason = "handshakes_incomplete";
 
 // Of frames on a link, in bytes. The first makes 100,000 packets/s equal to 1 Gbit/s.
 constexpr double kDefaultThresholdFrameSize = 1250;
@@ -42,6 +43,10 @@ double get_threshold_value(const DetectorThreshold& threshold, RateUnit unit) {
   if (unit == RateUnit::kPackets) return threshold.rate.pps;
   return threshold.line_rate ? threshold.line_rate->bps
                              : threshold.rate.pps * kDefaultThresholdFrameSize * kBitsPerByte;
+}
+
+int get_subnet_length(const Prefix& prefix) {
+  return prefix.address.is_ipv6 ? 48 : 24;
 }
 
 struct PrefixRate {
@@ -241,16 +246,21 @@ std::vector<DetectedFlood> FloodDetector::detect_floods(const RateTable& table,
   }
 
   std::erase_if(candidates_, [&](const auto& entry) { return !rates.contains(entry.first); });
+  for (const auto& [filter, rate] : rates) candidates_.try_emplace(filter, Candidate{now, now});
   std::vector<DetectedFlood> alerts;
   for (const auto& [filter, rate] : rates) {
-    Candidate& candidate = candidates_.try_emplace(filter, Candidate{now, now}).first->second;
+    Candidate& candidate = candidates_.at(filter);
     if (now < candidate.next_check_time) continue;
     const Duration age = now - candidate.start;
     if (const auto reason = judge_candidate(filter, rate, table, age)) {
       // The slice in which the rate passed the threshold began before the flood.
       const auto flooded = table.get_recent_slices(std::clamp(age, 1ns, kMinSecondDuration));
-      const auto [packets, bits] = measure_rate(flooded, filter, kMinLabelledDuration);
-      alerts.push_back({filter, packets, *reason, find_dominant_vectors(flooded, filter), bits});
+      for (const TrafficFilter& part : reason == kHandshakeReason
+                                           ? narrow_to_failed_handshakes(filter, rate, slices)
+                                           : std::vector{filter}) {
+        const auto [packets, bits] = measure_rate(flooded, part, kMinLabelledDuration);
+        alerts.push_back({part, packets, *reason, find_dominant_vectors(flooded, part), bits});
+      }
       candidate.next_check_time = now + kRepeatInterval - kTimerTolerance;
     } else if (age > kNewCandidateDuration) {
       candidate.next_check_time = now + kCheckInterval;
@@ -260,6 +270,47 @@ std::vector<DetectedFlood> FloodDetector::detect_floods(const RateTable& table,
     std::ranges::move(narrow_to_held_floods(flood, slices, holds), std::back_inserter(alerts));
   }
   return alerts;
+}
+
+RangeSet FloodDetector::find_inner_candidates(const TrafficFilter& filter) const {
+  const Prefix& destination = filter.destination;
+  if (destination.length == destination.address.get_bit_count()) return {};
+  std::vector<AddressRange> ranges;
+  for (const auto& [other, candidate] : candidates_) {
+    if (other.vector == filter.vector && other.destination != destination &&
+        destination.contains(other.destination)) {
+      ranges.push_back(to_address_range(other.destination));
+    }
+  }
+  return RangeSet(std::move(ranges));
+}
+
+// A busy prefix passes its threshold before a flooded host has a dominant share of all its SYNs.
+std::vector<TrafficFilter> FloodDetector::narrow_to_failed_handshakes(
+    const TrafficFilter& filter, PacketRate rate, std::span<const RateSlice> slices) const {
+  const Prefix& destination = filter.destination;
+  const std::optional<PacketRate> peak = evidence_.find_normal_peak(filter);
+  if (!peak || destination.length == destination.address.get_bit_count()) return {filter};
+  std::map<Prefix, Aggregate> aggregates;
+  for (const auto& [host, failed_rate] :
+       evidence_.measure_failed_handshakes(filter, find_inner_candidates(filter))) {
+    const IpAddress address = to_address(host);
+    aggregates[{address, address.get_bit_count()}].rate.packets = failed_rate;
+  }
+  if (aggregates.empty()) return {filter};
+  for (const int length : {get_subnet_length(destination), destination.length}) {
+    aggregates =
+        aggregate_prefixes(aggregates, std::max(length, destination.length), RateUnit::kPackets);
+  }
+  std::vector<TrafficFilter> parts;
+  double other_pps = rate.pps;
+  for (const PrefixRate& part :
+       narrow_prefix(destination, aggregates.begin()->second, RateUnit::kPackets)) {
+    parts.push_back({part.prefix, filter.vector});
+    other_pps -= measure_rate(slices, parts.back(), kMinSecondDuration).packets.pps;
+  }
+  // The other hosts may be flooded too, and answer nothing.
+  return other_pps <= 2 * peak->pps ? parts : std::vector{filter};
 }
 
 std::vector<DetectedFlood> FloodDetector::narrow_to_held_floods(const DetectedFlood& flood,
@@ -333,10 +384,10 @@ std::optional<std::string_view> FloodDetector::judge_candidate(const TrafficFilt
 
   HandshakeEvidence handshakes = HandshakeEvidence::kNone;
   if (filter.vector == wire::VECTOR_TCP_SYN) {
-    handshakes = evidence_.judge_handshakes(filter);
+    handshakes = evidence_.judge_handshakes(filter, find_inner_candidates(filter));
     if (handshakes == HandshakeEvidence::kNearlyAllIncomplete ||
         (handshakes == HandshakeEvidence::kMostlyIncomplete && has_lasted)) {
-      return "handshakes_incomplete";
+      return kHandshakeReason;
     }
     if (!has_lasted && evidence_.awaits_handshakes(filter, newest.back().end - age)) {
       return std::nullopt;
@@ -414,7 +465,7 @@ void FloodDetector::find_candidates(std::span<const RateSlice> slices, const Tra
 
   const Prefix& own_prefix = scope.destination;
   std::set<int, std::greater<>> lengths = {own_prefix.address.get_bit_count(),
-                                           own_prefix.address.is_ipv6 ? 48 : 24, own_prefix.length};
+                                           get_subnet_length(own_prefix), own_prefix.length};
   std::set<Prefix> threshold_prefixes;
   for (const DetectorThreshold& threshold : thresholds) {
     if (!threshold.prefix || !own_prefix.contains(*threshold.prefix)) continue;

@@ -90,6 +90,13 @@ class FloodDetector {
   std::optional<std::string_view> judge_udp(const TrafficFilter& filter, PacketRate rate,
                                             BitRate line_rate, TimePoint start,
                                             bool has_lasted) const;
+  // Returns the destinations within that of `filter` that are candidates of their own.
+  RangeSet find_inner_candidates(const TrafficFilter& filter) const;
+  // Returns the few parts of `filter` that have most of its failed handshakes, if the rest of
+  // `rate` is normal. Otherwise returns `filter`.
+  std::vector<TrafficFilter> narrow_to_failed_handshakes(const TrafficFilter& filter,
+                                                         PacketRate rate,
+                                                         std::span<const RateSlice> slices) const;
   // Returns the held floods inside the destination of `flood` if they explain it, or else `flood`.
   std::vector<DetectedFlood> narrow_to_held_floods(const DetectedFlood& flood,
                                                    std::span<const RateSlice> slices,

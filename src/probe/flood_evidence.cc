@@ -73,22 +73,43 @@ std::optional<double> FloodEvidence::find_normal_frame_size(const TrafficFilter&
   return kFramingSize + size_sum / weight_sum;
 }
 
-HandshakeEvidence FloodEvidence::judge_handshakes(const TrafficFilter& filter) const {
-  HandshakeMonitor* handshakes = sampler_.find_handshakes();
-  if (handshakes == nullptr) return HandshakeEvidence::kNone;
-  handshakes->update_trackers();
-  const HandshakeTracker& tracker = handshakes->get_tracker(direction_);
-  const TimePoint end = tracker.get_known_through();
-  std::vector<std::pair<TimePoint, bool>> outcomes;
-  std::set<std::optional<uint16_t>> served_ports;
+TimePoint FloodEvidence::visit_outcomes(const TrafficFilter& filter, const RangeSet& excluded,
+                                        const SampleProvider::Visitor& visit) const {
+  const HandshakeTracker& tracker = sampler_.find_handshakes()->get_tracker(direction_);
+  const TimePoint end = tracker.get_known_through(tracker.compute_ack_timeout(filter.destination));
   tracker.visit_handshakes(
       end - kHandshakeWindow, end,
       [&](const RetainedSample& syn) {
-        if (!syn.matches(filter)) return;
-        outcomes.emplace_back(syn.sample.time, syn.is_completed);
-        if (syn.is_completed) served_ports.insert(syn.sample.input.get_destination_port());
+        if (syn.matches(filter) && !excluded.contains(get_destination_key(syn.sample.input)))
+          visit(syn);
       },
       find_sample_partition(filter.destination));
+  return end - kHandshakeWindow;
+}
+
+std::map<AddressKey, PacketRate> FloodEvidence::measure_failed_handshakes(
+    const TrafficFilter& filter, const RangeSet& excluded) const {
+  std::map<AddressKey, PacketRate> rates;
+  if (sampler_.find_handshakes() == nullptr) return rates;
+  visit_outcomes(filter, excluded, [&](const RetainedSample& syn) {
+    if (syn.is_completed) return;
+    rates[get_destination_key(syn.sample.input)].pps +=
+        1 / (syn.probability * to_seconds(kHandshakeWindow));
+  });
+  return rates;
+}
+
+HandshakeEvidence FloodEvidence::judge_handshakes(const TrafficFilter& filter,
+                                                  const RangeSet& excluded) const {
+  HandshakeMonitor* handshakes = sampler_.find_handshakes();
+  if (handshakes == nullptr) return HandshakeEvidence::kNone;
+  handshakes->update_trackers();
+  std::vector<std::pair<TimePoint, bool>> outcomes;
+  std::set<std::optional<uint16_t>> served_ports;
+  const TimePoint window_start = visit_outcomes(filter, excluded, [&](const RetainedSample& syn) {
+    outcomes.emplace_back(syn.sample.time, syn.is_completed);
+    if (syn.is_completed) served_ports.insert(syn.sample.input.get_destination_port());
+  });
   if (outcomes.size() < kMinHandshakeCount) return HandshakeEvidence::kNone;
   const auto get_incomplete_fraction = [&] {
     return double(std::ranges::count(outcomes, false, &std::pair<TimePoint, bool>::second)) /
@@ -106,7 +127,10 @@ HandshakeEvidence FloodEvidence::judge_handshakes(const TrafficFilter& filter) c
   }
   if (!is_mostly_complete) return HandshakeEvidence::kMostlyIncomplete;
   // A saturated server answers only a part of a crowd, so the outcomes stand for their ports' SYNs.
-  const std::vector<ObservedPacket> syns = draw_packets(filter, end - kHandshakeWindow);
+  std::vector<ObservedPacket> syns = draw_packets(filter, window_start);
+  std::erase_if(syns, [&](const ObservedPacket& syn) {
+    return excluded.contains(get_destination_key(syn.input));
+  });
   const size_t served_count = std::ranges::count_if(syns, [&](const ObservedPacket& syn) {
     return served_ports.contains(syn.input.get_destination_port());
   });
@@ -151,7 +175,7 @@ double FloodEvidence::find_distributed_fraction(const TrafficFilter& filter, Tim
     const DigestInput& input = retained.sample.input;
     const double size = kFramingSize + input.get_packet_size();
     total_size += size;
-    if (retained.flow != FlowLabel::kProven &&
+    if (retained.flow != FlowLabel::kProven && retained.flow != FlowLabel::kForgotten &&
         std::ranges::none_of(excluded_vectors, std::bind_front(matches_vector, input))) {
       source_sizes[input.get_source()] += size;
     }
@@ -187,7 +211,9 @@ bool FloodEvidence::has_reflection(const TrafficFilter& filter, TimePoint start,
 
 bool FloodEvidence::has_signature(const TrafficFilter& filter, TimePoint start,
                                   PacketRate rate) const {
-  NormalTraffic normal{.packets = draw_normal_packets(filter.destination)};
+  NormalTraffic normal{
+      .packets = draw_normal_packets(filter.destination),
+      .unseen_pps = profiles_.get_table(direction_).bound_unseen_pps(filter.destination)};
   const auto ceilings = ceilings_.get_table(direction_).find_ceilings(filter.destination);
   if (normal.packets.empty() || !ceilings) return false;
   std::ranges::copy(*ceilings, normal.ceilings_pps.emplace().begin());

@@ -2,6 +2,7 @@
 // cannot tell a flood from a crowd or a transfer. See journal/flood-detector.md.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "common/bit_rate.h"
@@ -38,7 +39,11 @@ class FloodEvidence {
   std::optional<PacketRate> find_normal_peak(const TrafficFilter& filter) const;
   // The mean size on a link of the filter's normal packets, in bytes. Absent if it has none.
   std::optional<double> find_normal_frame_size(const TrafficFilter& filter) const;
-  HandshakeEvidence judge_handshakes(const TrafficFilter& filter) const;
+  // These two omit the destinations in `excluded`.
+  HandshakeEvidence judge_handshakes(const TrafficFilter& filter, const RangeSet& excluded) const;
+  // Returns the recent rate of incomplete handshakes by host.
+  std::map<AddressKey, PacketRate> measure_failed_handshakes(const TrafficFilter& filter,
+                                                             const RangeSet& excluded) const;
   // True if the destination answers SYNs, and the outcomes of those at `time` are not known yet.
   bool awaits_handshakes(const TrafficFilter& filter, TimePoint time) const;
   // True if the filter's packets are replies, and `rate` far exceeds that of the requests in the
@@ -60,6 +65,10 @@ class FloodEvidence {
   bool has_signature(const TrafficFilter& filter, TimePoint start, PacketRate rate) const;
 
  private:
+  // Visits the recent SYNs with an outcome, and returns the start of their time. Requires a
+  // HandshakeMonitor.
+  TimePoint visit_outcomes(const TrafficFilter& filter, const RangeSet& excluded,
+                           const SampleProvider::Visitor& visit) const;
   std::vector<RetainedSample> draw_samples(const TrafficFilter& filter, TimePoint start) const;
   std::vector<ObservedPacket> draw_packets(const TrafficFilter& filter, TimePoint start) const;
   std::vector<ObservedPacket> draw_normal_packets(const Prefix& destination) const;

@@ -7,15 +7,28 @@ namespace bifrost {
 namespace {
 
 // Linux retransmits a SYN-ACK for 31 s.
-constexpr FlowPartition::Limits kRequestLimits{800'000, 1 << 19, 45s};
-constexpr FlowPartition::Limits kConnectionLimits{800'000, 1 << 21, 10s};
-constexpr FlowPartition::Limits kAnswerLimits{1'200'000, 1 << 21, 10s};
+constexpr Duration kMaxRequestIdleTime = 45s;
+constexpr Duration kMaxFlowIdleTime = 10s;
+constexpr size_t kBaseGenerationSize = 190'000;  // Takes 4 MiB.
 constexpr Duration kBudgetPeriod = 125ms;
 // A segment advances the sequence numbers by at most this much.
 constexpr uint64_t kMaxSegmentSize = 9000;
 constexpr uint64_t kSequenceMargin = 1 << 16;
+constexpr uint16_t kQuicPort = 443;
 // A client's socket has one peer, but a stub resolver has up to three servers.
 constexpr uint32_t kMaxStubServerCount = 3;
+
+// Returns `limits`, raised for packets at `rate`. A round's samples are up to 3 s old, and their
+// proofs a round trip older.
+FlowPartition::Limits size_partition(FlowPartition::Limits limits, PacketRate rate) {
+  constexpr double kMinRetentionSeconds = 5;
+  constexpr double kMaxEntryCount = 50e6;  // Takes 1 GiB.
+  constexpr double kMaxBurstFactor = 2;
+  limits.max_entry_count = std::max(
+      limits.max_entry_count, size_t(std::min(kMinRetentionSeconds * rate.pps, kMaxEntryCount)));
+  limits.max_pps = std::max(limits.max_pps, kMaxBurstFactor * rate.pps);
+  return limits;
+}
 
 uint32_t get_max_peer_count(uint16_t remote_port) {
   return remote_port == kDnsServerPort ? kMaxStubServerCount : 1;
@@ -29,7 +42,6 @@ bool may_be_client_port(uint16_t local_port, uint16_t remote_port) {
 // True for the packets that a server sends only after a handshake: QUIC's with a short header that
 // are too long for a stateless reset (RFC 9000 10.3, 17.3), and WireGuard's transport data.
 bool is_authenticated_datagram(const DigestInput& sent) {
-  constexpr uint16_t kQuicPort = 443;
   constexpr uint16_t kMinQuicDataLength = 1200;
   constexpr uint32_t kWireGuardDataHeader = 0x04000000;
   const uint32_t header = load_big_u32(&sent.bytes[DigestInput::kUpperLayerOffset + 8]);
@@ -57,15 +69,30 @@ InputBits select_ipv4_sources(const PacketBatch& batch, const PacketColumns& col
   });
 }
 
+// Only a missing proof can have been lost.
+void mark_if_forgotten(const FlowPartition& partition, TimePoint time, FlowMatch& match) {
+  match.is_forgotten |= match.role <= wire::FLOW_ROLE_SERVER && partition.has_forgotten(time);
+}
+
 bool accept_entry(const FlowEntry& /*entry*/) {
   return true;
 }
 
 }  // namespace
 
+// Each generation repeats the active flows, so large ones take less memory in all. An eviction
+// removes at most an eighth of a large partition.
+FlowPartition::FlowPartition(Limits limits, uint64_t seed)
+    : limits_(limits),
+      max_generation_size_(kBaseGenerationSize *
+                           std::bit_floor(std::clamp<size_t>(
+                               limits.max_entry_count / 8 / kBaseGenerationSize, 1, 4))),
+      hash_{seed} {}
+
 void FlowPartition::start_batch(TimePoint now) {
   now_ = now;
   if (budget_time_ <= now - kBudgetPeriod) {
+    if (packet_count_ > max_packet_count_) exceeded_budget_times_.push_back(budget_time_);
     budget_time_ = now;
     packet_count_ = 0;
     max_packet_count_ = size_t(limits_.max_pps * to_seconds(kBudgetPeriod));
@@ -75,10 +102,12 @@ void FlowPartition::start_batch(TimePoint now) {
 
 void FlowPartition::select_generation() {
   if (generations_.empty() || generations_.back().start <= now_ - kGenerationDuration ||
-      generations_.back().entries.size() >= kMaxGenerationSize) {
+      generations_.back().entries.size() >= max_generation_size_) {
     const size_t expected_size = generations_.empty() ? 0 : generations_.back().entries.size();
-    while (get_entry_count() + kMaxGenerationSize > limits_.max_entry_count)
+    while (get_entry_count() + max_generation_size_ > limits_.max_entry_count) {
+      evicted_through_ = generations_.front().end;
       generations_.pop_front();
+    }
     generations_.push_back({now_, now_, FlowMap(expected_size)});
   }
   current_ = &generations_.back();
@@ -103,6 +132,20 @@ void FlowPartition::add_packets(std::span<FlowKey> keys, std::span<const uint32_
 void FlowPartition::remove_generations_before(TimePoint time) {
   while (!generations_.empty() && generations_.front().end < time - limits_.max_idle_time)
     generations_.pop_front();
+  while (!exceeded_budget_times_.empty() &&
+         exceeded_budget_times_.front() < time - kMaxFlowIdleTime)
+    exceeded_budget_times_.pop_front();
+}
+
+bool FlowPartition::has_forgotten(TimePoint time) const {
+  const TimePoint start = time - kMaxReplyDelay;
+  const auto overlaps = [&](TimePoint budget_time) {
+    return start - kBudgetPeriod <= budget_time && budget_time <= time + kMaxReplyDelay;
+  };
+  const auto exceeded = std::ranges::lower_bound(exceeded_budget_times_, start - kBudgetPeriod);
+  return start <= evicted_through_ ||
+         (exceeded != exceeded_budget_times_.end() && overlaps(*exceeded)) ||
+         (packet_count_ > max_packet_count_ && overlaps(budget_time_));
 }
 
 size_t FlowPartition::get_entry_count() const {
@@ -111,17 +154,19 @@ size_t FlowPartition::get_entry_count() const {
   return count;
 }
 
-FlowTable::FlowTable(uint64_t seed)
+// At most a quarter of a link's packets are taken to be requests, or answers on distinct flows.
+FlowTable::FlowTable(uint64_t seed, PacketRate link_rate)
     : hash_{seed},
-      requests_(kRequestLimits, seed),
-      connections_(kConnectionLimits, seed),
-      answers_(kAnswerLimits, seed) {}
+      requests_(size_partition({800'000, 1 << 19, kMaxRequestIdleTime}, link_rate * 0.25), seed),
+      connections_(size_partition({800'000, 1 << 21, kMaxFlowIdleTime}, link_rate), seed),
+      sessions_(size_partition({800'000, 1 << 21, kMaxFlowIdleTime}, link_rate), seed),
+      answers_(size_partition({1'200'000, 1 << 21, kMaxFlowIdleTime}, link_rate * 0.25), seed) {}
 
 [[gnu::flatten]] void FlowTable::add_packets(const PacketBatch& batch, const PacketColumns& columns,
                                              const PrefixIndex& hosts, TimePoint now) {
   const InputBits candidates = columns.select_sources(hosts.get_subnet_filter());
   if (!has_any_input(candidates)) return;
-  for (FlowPartition* partition : {&requests_, &connections_, &answers_})
+  for (FlowPartition* partition : {&requests_, &connections_, &sessions_, &answers_})
     partition->start_batch(now);
   const TimePoint second_start = std::chrono::floor<std::chrono::seconds>(now);
   if (host_seconds_.empty() || host_seconds_.back().start < second_start)
@@ -140,8 +185,11 @@ FlowTable::FlowTable(uint64_t seed)
 
 [[gnu::noinline, gnu::flatten]] InputBits FlowTable::add_ipv4_segments(const PacketBatch& batch,
                                                                        InputBits acks) {
-  if (!connections_.has_budget())
-    return select_inputs(acks, [&](size_t index) { return is_ipv4_segment(batch.inputs[index]); });
+  if (!connections_.has_budget()) {
+    acks = select_inputs(acks, [&](size_t index) { return is_ipv4_segment(batch.inputs[index]); });
+    connections_.skip_packets(count_inputs(acks));
+    return acks;
+  }
   SentSegments segments(batch, acks);
   acks = segments.inputs;
   if (segments.count == 0) return acks;
@@ -173,14 +221,24 @@ FlowTable::FlowTable(uint64_t seed)
   });
 }
 
+// Beyond kMaxHostCount this is sample-and-hold (Estan and Varghese): one answer in `stride` adds
+// its host and stands for that many, so the count of any host or prefix stays unbiased.
 void FlowTable::count_host_packet(const DigestInput& sent, Vector answered_vector) {
+  constexpr uint32_t kMinStride = 16;
+  constexpr size_t kHostCountPerStride = 512;
   auto& counts = host_seconds_.back().hosts;
+  const bool is_answer = answered_vector != wire::VECTOR_ANY;
+  if (!is_answer && counts.size() >= kMaxHostCount) return;
   auto host = counts.find(get_source_key(sent));
+  uint32_t stride = 1;
   if (host == counts.end()) {
-    if (counts.size() == kMaxHostCount) return;
+    if (counts.size() >= kMaxHostCount) {
+      stride = kMinStride << (counts.size() - kMaxHostCount) / kHostCountPerStride;
+      if ((hash_(++uncounted_answer_count_) & (stride - 1)) != 0) return;
+    }
     host = counts.try_emplace(get_source_key(sent)).first;
   }
-  if (answered_vector != wire::VECTOR_ANY) ++host->second[answered_vector];
+  if (is_answer) host->second[answered_vector] += stride;
 }
 
 FlowPartition& FlowTable::get_segment_partition(uint8_t flags) {
@@ -196,7 +254,7 @@ FlowPartition& FlowTable::get_segment_partition(uint8_t flags) {
     requests_.prefetch(get_request_key(key, sent));
   } else {
     answers_.prefetch(key);
-    connections_.prefetch(key);
+    sessions_.prefetch(key);
   }
 }
 
@@ -224,20 +282,20 @@ std::optional<Vector> FlowTable::add_datagram(const DigestInput& sent, FlowKey k
     return wire::VECTOR_ANY;
   }
   if (is_authenticated_datagram(sent)) {
-    if (!connections_.admit_packet()) return std::nullopt;
-    connections_.add_packet(key).number = 1;
+    if (!sessions_.admit_packet()) return std::nullopt;
+    sessions_.add_packet(key).number = 1;
     return wire::VECTOR_UDP;
   }
   if (!may_be_client_port(*sent.get_source_port(), remote_port))
     return add_answer(key, wire::VECTOR_UDP);
-  if (!connections_.admit_packet()) return std::nullopt;
+  if (!sessions_.admit_packet()) return std::nullopt;
   // A service takes only its socket's entry and those of its first peers.
-  if (!connections_.has_flow(key) &&
-      ++connections_.add_packet(get_socket_key(sent, FlowDirection::kSent)).number >
+  if (!sessions_.has_flow(key) &&
+      ++sessions_.add_packet(get_socket_key(sent, FlowDirection::kSent)).number >
           get_max_peer_count(remote_port)) {
     return add_answer(key, wire::VECTOR_UDP);
   }
-  connections_.add_packet(key);
+  sessions_.add_packet(key);
   return wire::VECTOR_ANY;
 }
 
@@ -248,7 +306,7 @@ std::optional<Vector> FlowTable::add_answer(FlowKey key, Vector vector) {
 }
 
 void FlowTable::remove_flows_before(TimePoint time) {
-  for (FlowPartition* partition : {&requests_, &connections_, &answers_})
+  for (FlowPartition* partition : {&requests_, &connections_, &sessions_, &answers_})
     partition->remove_generations_before(time);
   while (!host_seconds_.empty() && host_seconds_.front().start < time) host_seconds_.pop_front();
 }
@@ -271,6 +329,7 @@ FlowMatch FlowTable::find_segment_match(const Sample& received, FlowKey key, uin
   if (!has_ack && (flags & kTcpFlagSyn) != 0) {
     match_entries(answers_, get_socket_key(received.input, FlowDirection::kReceived), received.time,
                   wire::FLOW_ROLE_SERVER, accept_entry, match);
+    if (match.role == wire::FLOW_ROLE_NONE) mark_if_forgotten(answers_, received.time, match);
     return match;
   }
   if (!has_ack && (flags & kTcpFlagRst) == 0) return match;
@@ -282,13 +341,17 @@ FlowMatch FlowTable::find_segment_match(const Sample& received, FlowKey key, uin
     return !has_ack ||
            distance <= kSequenceMargin + (entry.get_packet_count() - 1) * kMaxSegmentSize;
   };
-  if ((flags & (kTcpFlagSyn | kTcpFlagRst)) != 0)
+  const bool may_answer_syn = (flags & (kTcpFlagSyn | kTcpFlagRst)) != 0;
+  if (may_answer_syn)
     match_entries(requests_, key, received.time, wire::FLOW_ROLE_REQUESTER, is_acknowledged, match);
-  if ((flags & kTcpFlagSyn) != 0) return match;
-  match_entries(answers_, key, received.time, wire::FLOW_ROLE_REQUESTER, is_acknowledged, match);
-  match_entries(connections_, key, received.time,
-                has_ack ? wire::FLOW_ROLE_CONNECTED : wire::FLOW_ROLE_REQUESTER, is_acknowledged,
-                match);
+  if ((flags & kTcpFlagSyn) == 0) {
+    match_entries(answers_, key, received.time, wire::FLOW_ROLE_REQUESTER, is_acknowledged, match);
+    match_entries(connections_, key, received.time,
+                  has_ack ? wire::FLOW_ROLE_CONNECTED : wire::FLOW_ROLE_REQUESTER, is_acknowledged,
+                  match);
+    mark_if_forgotten(connections_, received.time, match);
+  }
+  if (may_answer_syn) mark_if_forgotten(requests_, received.time, match);
   return match;
 }
 
@@ -300,26 +363,32 @@ FlowMatch FlowTable::find_datagram_match(const Sample& received, FlowKey key) co
     match_entries(requests_, get_request_key(key, input), received.time, wire::FLOW_ROLE_REQUESTER,
                   accept_entry, match);
     if (match.role != wire::FLOW_ROLE_NONE) return match;
+    mark_if_forgotten(requests_, received.time, match);
   }
   match_entries(answers_, key, received.time, wire::FLOW_ROLE_SERVER, accept_entry, match);
-  connections_.visit_entries(key, received.time, [&](const FlowEntry& flow, double sent_pps) {
+  sessions_.visit_entries(key, received.time, [&](const FlowEntry& flow, double sent_pps) {
     match.sent_pps = std::max(match.sent_pps, sent_pps);
     match.role = std::max(
         match.role, flow.number != 0 ? wire::FLOW_ROLE_CONNECTED : wire::FLOW_ROLE_UDP_CLIENT);
   });
+  if (const uint16_t port = *input.get_destination_port();
+      port >= kMinClientPort || port == kQuicPort)
+    mark_if_forgotten(sessions_, received.time, match);
   if (match.role != wire::FLOW_ROLE_UDP_CLIENT) return match;
-  connections_.visit_entries(get_socket_key(input, FlowDirection::kReceived), received.time,
-                             [&](const FlowEntry& socket, double /*sent_pps*/) {
-                               if (socket.number > get_max_peer_count(remote_port))
-                                 match.role = wire::FLOW_ROLE_SERVER;
-                             });
+  sessions_.visit_entries(get_socket_key(input, FlowDirection::kReceived), received.time,
+                          [&](const FlowEntry& socket, double /*sent_pps*/) {
+                            if (socket.number > get_max_peer_count(remote_port))
+                              match.role = wire::FLOW_ROLE_SERVER;
+                          });
   return match;
 }
 
 FlowMatch FlowTable::find_quoted_match(FlowKey quoted_flow, TimePoint time) const {
   FlowMatch match;
-  for (const FlowPartition* partition : {&requests_, &connections_, &answers_})
+  const std::array partitions = {&requests_, &connections_, &sessions_, &answers_};
+  for (const FlowPartition* partition : partitions)
     match_entries(*partition, quoted_flow, time, wire::FLOW_ROLE_REQUESTER, accept_entry, match);
+  for (const FlowPartition* partition : partitions) mark_if_forgotten(*partition, time, match);
   return match;
 }
 
@@ -327,7 +396,7 @@ bool FlowTable::count_answers(const AddressRange& range,
                               std::map<TimePoint, AnswerCounts>& counts) const {
   bool may_have_sent = false;
   for (const HostSecond& second : host_seconds_) {
-    may_have_sent |= second.hosts.size() == kMaxHostCount;
+    may_have_sent |= second.hosts.size() >= kMaxHostCount;
     const auto add_counts = [&](const AnswerCounts& host_counts) {
       may_have_sent = true;
       AnswerCounts& sums = counts[second.start];
@@ -346,7 +415,8 @@ bool FlowTable::count_answers(const AddressRange& range,
 }
 
 size_t FlowTable::get_entry_count() const {
-  return requests_.get_entry_count() + connections_.get_entry_count() + answers_.get_entry_count();
+  return requests_.get_entry_count() + connections_.get_entry_count() +
+         sessions_.get_entry_count() + answers_.get_entry_count();
 }
 
 }  // namespace bifrost

@@ -7,17 +7,18 @@
 #include <deque>
 #include <map>
 
+#include "common/packet_rate.h"
 #include "packet/sample_batch.h"
 #include "probe/flow_map.h"
 #include "profile/flow_label.h"
 
 namespace bifrost {
 
-// Flows of one kind, in generations of a few seconds. A full partition drops its oldest generation.
+// Flows of one kind, in generations of a few seconds. A full partition drops its oldest generation,
+// and remembers the times for which it therefore lacks packets.
 class FlowPartition {
  public:
   static constexpr Duration kGenerationDuration = 4s;
-  static constexpr size_t kMaxGenerationSize = 190'000;  // Takes 4 MiB.
 
   struct Limits {
     size_t max_entry_count = 0;
@@ -25,13 +26,14 @@ class FlowPartition {
     Duration max_idle_time{};  // Between a sent packet and a received one that it explains.
   };
 
-  FlowPartition(Limits limits, uint64_t seed) : limits_(limits), hash_{seed} {}
+  FlowPartition(Limits limits, uint64_t seed);
 
   // Call before each batch. Renews the packet budget when that is due.
   void start_batch(TimePoint now);
   // Counts a packet against the budget. Returns false if the packet must be skipped.
   bool admit_packet() { return ++packet_count_ <= max_packet_count_; }
   bool has_budget() const { return packet_count_ < max_packet_count_; }
+  void skip_packets(size_t count) { packet_count_ += count; }  // Requires !has_budget().
   // These use the current generation.
   [[gnu::always_inline]] void prefetch(FlowKey key) const {
     if (!generations_.empty()) generations_.back().entries.prefetch(hash_(key));
@@ -61,6 +63,8 @@ class FlowPartition {
             (entry->get_packet_count() - 1) / to_seconds(std::max(duration, kMinRateDuration)));
     }
   }
+  // True if packets that were sent within a round trip of `time` were skipped or evicted.
+  bool has_forgotten(TimePoint time) const;
   size_t get_entry_count() const;
 
  private:
@@ -82,6 +86,7 @@ class FlowPartition {
   void select_generation();
 
   Limits limits_;
+  size_t max_generation_size_;
   KeyedFlowHash hash_;
   std::deque<Generation> generations_;  // Oldest first.
   Generation* current_ = nullptr;       // Null until the batch has a packet of this partition.
@@ -90,6 +95,8 @@ class FlowPartition {
   TimePoint budget_time_ = TimePoint::min();
   size_t packet_count_ = 0;  // Since `budget_time_`.
   size_t max_packet_count_ = 0;
+  TimePoint evicted_through_ = TimePoint::min();
+  std::deque<TimePoint> exceeded_budget_times_;  // Earlier values of `budget_time_`, ascending.
 };
 
 // The answers that services sent in one second, by the Vector of the requests.
@@ -97,9 +104,11 @@ using AnswerCounts = std::array<uint32_t, wire::Vector_ARRAYSIZE>;
 
 class FlowTable {
  public:
-  static constexpr size_t kMaxHostCount = 2048;  // In the answer counts of one second.
+  // In one second, the answers of this many hosts are counted exactly. The others' are estimated.
+  static constexpr size_t kMaxHostCount = 2048;
 
-  explicit FlowTable(uint64_t seed);
+  // The table records a link direction of `link_rate` packets, even if each has a flow of its own.
+  explicit FlowTable(uint64_t seed, PacketRate link_rate = {});
 
   // Records the packets whose source is in `hosts`.
   void add_packets(const PacketBatch& batch, const PacketColumns& columns, const PrefixIndex& hosts,
@@ -139,8 +148,10 @@ class FlowTable {
 
   KeyedFlowHash hash_;
   FlowPartition requests_;     // SYNs and DNS queries.
-  FlowPartition connections_;  // Established connections, and UDP clients with their sockets.
+  FlowPartition connections_;  // Established TCP connections.
+  FlowPartition sessions_;     // QUIC, WireGuard, and UDP clients with their sockets.
   FlowPartition answers_;      // Whatever a forged packet can cause.
+  uint64_t uncounted_answer_count_ = 0;
   std::deque<HostSecond> host_seconds_;
 };
 

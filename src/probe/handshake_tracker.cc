@@ -55,7 +55,7 @@ void HandshakeTracker::add_input(HandshakeInput input) {
     if (max_rank != UINT32_MAX) rank_limits_.push_back({input.now, max_rank});
     for (const AnswerRecord& answer : std::exchange(segments.answers, {})) add_answer(answer);
     if (segments.syns.empty() && segments.acks.empty()) continue;
-    ack_history_.add_acks(segments.acks, input.now);
+    ack_history_.add_acks(segments.acks, input.now, segments.max_ack_rank);
     stall_detector_.add_segments(segments);
     batches_.push_back({settled_through_, input.now, std::move(segments)});
   }
@@ -89,8 +89,9 @@ void HandshakeTracker::add_input(HandshakeInput input) {
       measure_loss(handshake, input.lost_fraction);
     if (handshake.syn.is_completed) continue;
     const auto connection = connections_.find(handshake.syn_key);
-    handshake.syn.is_completed =
-        connection != connections_.end() && connection->second.is_completed;
+    if (connection == connections_.end()) continue;
+    handshake.syn.is_completed = connection->second.is_completed;
+    handshake.syn.ack_delay_bin = connection->second.ack_delay_bin;
   }
   archive_handshakes();
   history_.expire_samples(input.now, retention_);
@@ -106,6 +107,13 @@ std::vector<uint32_t> HandshakeTracker::find_acks(std::span<const DigestInput> s
                            return hash_.get_key(syn, true, ack_number);
                          });
   return ack_history_.find_acks(keys, start);
+}
+
+// As with a split path, a few missing ACKs always count, so that an ACK flood hides no SYN flood.
+bool HandshakeTracker::may_lack_ack(const Sample& syn) const {
+  const double max_rank =
+      std::max<double>(ack_history_.get_max_rank(syn.time), kMinExpectedAckFraction * UINT32_MAX);
+  return get_flow_rank(hash_.get_syn_key(syn.input, 0)) > max_rank;
 }
 
 TimePoint HandshakeTracker::get_acks_read_through() const {
@@ -231,22 +239,32 @@ void HandshakeTracker::complete_connection(Connection& connection, SegmentKey ac
   if (delay >= kMinAckTimeout) delay = std::max(delay, read_time - answer_time);
   // A long stall of the mirror would make clients look slow long after it.
   if (delay < kLifetime || gaps_.get_gaps(answer_time, missing_time).empty()) {
-    record_ack_delay(delay);
+    connection.ack_delay_bin = AckDelayHistogram::get_bin(delay);
+    delays_.add_delay(connection.ack_delay_bin);
   }
 }
 
-void HandshakeTracker::record_ack_delay(Duration delay) {
-  const auto bin = size_t(std::max<Duration>(delay, 0s) / kDelayBinWidth);
-  if (bin < delay_counts_.size()) ++delay_counts_[bin];
+Duration HandshakeTracker::compute_timeout(const AckDelayHistogram& delays) const {
+  return std::max(kMinAckTimeout, delays.compute_quantile(kTimeoutQuantile)) + max_mirror_delay_;
 }
 
 void HandshakeTracker::update_timeout() {
-  const uint32_t total = std::reduce(delay_counts_.begin(), delay_counts_.end());
-  int bin_count = 0;
-  for (uint32_t sum = 0; sum < total * kTimeoutQuantile;) sum += delay_counts_[bin_count++];
-  timeout_ = std::max(kMinAckTimeout, bin_count * kDelayBinWidth) + max_mirror_delay_;
-  if (total <= kMaxDelaySampleCount) return;
-  for (uint32_t& count : delay_counts_) count /= 2;
+  timeout_ = compute_timeout(delays_);
+  if (delays_.get_total_count() > kMaxDelaySampleCount) delays_.halve_counts();
+}
+
+Duration HandshakeTracker::compute_ack_timeout(const Prefix& destination) const {
+  const AddressRange range = to_address_range(destination);
+  AckDelayHistogram delays;
+  visit_handshakes(
+      settled_through_ - kMaxAckDelay, settled_through_,
+      [&](const RetainedSample& syn) {
+        const AddressKey server = get_destination_key(syn.sample.input);
+        if (syn.is_completed && range.contains({server, server}))
+          delays.add_delay(syn.ack_delay_bin);
+      },
+      find_sample_partition(destination));
+  return std::max(timeout_, compute_timeout(delays));
 }
 
 void HandshakeTracker::join_syns(Batch& batch, uint32_t max_rank) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "digest/coverage.h"
+#include "probe/ack_delay_histogram.h"
 #include "probe/ack_history.h"
 #include "probe/handshake_recorder.h"
 #include "probe/loss_counts.h"
@@ -37,7 +38,7 @@ class HandshakeTracker {
   // longer while clients are slower.
   static constexpr Duration kLifetime = 4s;
   // A later ACK is ignored. Its SYN would have left the evidence window before it had an outcome.
-  static constexpr Duration kMaxAckDelay = 9s;
+  static constexpr Duration kMaxAckDelay = AckDelayHistogram::kMaxDelay;
   // An outcome is known after the mirror delay and this much, or longer while clients are slower.
   static constexpr Duration kMinAckTimeout = 200ms;
 
@@ -78,9 +79,15 @@ class HandshakeTracker {
   // `ack_numbers`, was read at `start` or later. The SYNs may have taken any link.
   std::vector<uint32_t> find_acks(std::span<const DigestInput> syns,
                                   std::span<const uint32_t> ack_numbers, TimePoint start) const;
+  // True if find_acks() may lack an ACK for `syn` that crossed the link.
+  bool may_lack_ack(const Sample& syn) const;
   // The outcomes of later SYNs are not known yet.
   TimePoint get_known_through() const { return settled_through_ - timeout_; }
-  Duration get_ack_timeout() const { return timeout_; }
+  // The link's timeout, or a longer one that covers the clients of `destination`. They may be too
+  // few to affect the link's.
+  Duration compute_ack_timeout(const Prefix& destination) const;
+  // get_known_through() for such a `timeout`.
+  TimePoint get_known_through(Duration timeout) const { return settled_through_ - timeout; }
   // ACKs that crossed the link later may not have been read yet.
   TimePoint get_acks_read_through() const;
   // Returns the ratio of the recent completions to those whose SYN also took this link.
@@ -102,6 +109,7 @@ class HandshakeTracker {
     uint32_t unclaimed_answer_count = 0;
     bool is_completed = false;
     bool has_syn = false;
+    uint8_t ack_delay_bin = AckDelayHistogram::kNoBin;
   };
   struct Expiry {
     TimePoint answer_time;
@@ -133,7 +141,7 @@ class HandshakeTracker {
   void match_fast_open_acks();
   void complete_connection(Connection& connection, SegmentKey ack_key, TimePoint missing_time,
                            TimePoint read_time);
-  void record_ack_delay(Duration delay);
+  Duration compute_timeout(const AckDelayHistogram& delays) const;
   void update_timeout();
   void join_syns(Batch& batch, uint32_t max_rank);
   void join_unanswered_syns(uint32_t max_rank);
@@ -145,8 +153,6 @@ class HandshakeTracker {
   std::string_view get_recent_partitions() const;
   bool is_known(const JoinedSyn& handshake) const;
   Duration subtract_gaps(TimePoint start, TimePoint end, const Coverage& gaps) const;
-
-  static constexpr Duration kDelayBinWidth = 50ms;
 
   SegmentHash hash_;
   SamplingRandom random_;
@@ -184,8 +190,7 @@ class HandshakeTracker {
   uint32_t split_completion_count_ = 0;
   TimePoint paths_counted_through_;
   TimePoint syn_thinning_time_ = TimePoint::min();  // Until then, some SYNs were not kept.
-  // Recent completions by their delay.
-  std::array<uint32_t, kMaxAckDelay / kDelayBinWidth> delay_counts_{};
+  AckDelayHistogram delays_;                        // Of the link's recent completions.
 };
 
 }  // namespace bifrost

@@ -10,8 +10,10 @@ PacketRecorder::PacketRecorder(EventLoop& loop, DigestStore& store,
     DigestWriter& writer = store.add_writer(direction);
     const std::array seeds = {loop.generate_random(), loop.generate_random(),
                               loop.generate_random()};
-    recordings_[direction].emplace(Recording{writer, RateSampler(seeds[0]), SampleRing(seeds[1]),
-                                             HandshakeRecorder(seeds[2]), FlowTable(~seeds[2])});
+    recordings_[direction].emplace(Recording{writer, RateSampler(seeds[0]), HostCounter(~seeds[0]),
+                                             SampleRing(seeds[1]), SampleRing(~seeds[1]),
+                                             HandshakeRecorder(seeds[2]),
+                                             FlowTable(~seeds[2], store.get_link_rate())});
   }
 }
 
@@ -32,6 +34,7 @@ void PacketRecorder::sample_packets(const PacketBatch& batch, Recording& recordi
   }
   const TimePoint now = clock_.now();
   recording.rate_sampler.add_packets(batch);
+  recording.host_counter.add_packets(batch);
   recording.filter_counter.add_packets(batch);
   if (recording.unassigned_lost_count > 0) assign_lost_packets(recording);
   if (recording.peer_recorder) recording.peer_recorder->add_packets(batch);
@@ -43,6 +46,9 @@ void PacketRecorder::sample_packets(const PacketBatch& batch, Recording& recordi
   const PacketColumns columns(batch);
   if (recording.sample_ring.is_sampling()) {
     recording.sample_ring.add_packets(batch, columns, now, max_read_delay_ms);
+  }
+  if (recording.incident_ring.is_sampling()) {
+    recording.incident_ring.add_packets(batch, columns, now, max_read_delay_ms);
   }
   if (recording.handshake_recorder.is_recording()) {
     recording.handshake_recorder.add_packets(batch, columns, now, max_read_delay_ms);

@@ -14,6 +14,7 @@
 #include "probe/filter_counter.h"
 #include "probe/flow_table.h"
 #include "probe/handshake_recorder.h"
+#include "probe/host_counter.h"
 #include "probe/peer_recorder.h"
 #include "probe/rate_sample.h"
 #include "probe/sample_ring.h"
@@ -26,7 +27,9 @@ namespace bifrost {
 struct Recording {
   DigestWriter& writer;
   RateSampler rate_sampler;
+  HostCounter host_counter;
   SampleRing sample_ring;
+  SampleRing incident_ring;  // Samples some of the same destinations again. See IncidentSampler.
   HandshakeRecorder handshake_recorder;
   FlowTable flow_table;
   FilterCounter filter_counter;

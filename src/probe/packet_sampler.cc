@@ -53,6 +53,7 @@ void PacketSampler::start_slice() {
       if (samples.empty()) return samples.swap(slice);
       samples.insert(samples.end(), slice.begin(), slice.end());
     });
+    incident_samplers_[direction].start_slice(samples, now, duration, retention_);
     histories_[direction].add_slice(std::move(samples), duration);
     histories_[direction].expire_samples(now, retention_);
   }
@@ -107,6 +108,9 @@ Result<> PacketSampler::draw_samples(SampleQuery query, Callback on_done) {
   }
   RequestedPrefix& prefix = prefixes[query.filter.destination];
   prefix.expiry = loop_.now() + kRequestedPrefixLifetime;
+  if (!query.is_passive)
+    incident_samplers_[query.direction].request_destination(query.filter.destination,
+                                                            prefix.expiry);
   if (is_new && !(samples_own_prefixes_ && is_own_prefix(query.filter.destination))) {
     update_destinations();
   }
@@ -134,12 +138,17 @@ void PacketSampler::poll_query(std::list<PendingQuery>::iterator pending) {
   DrawnSamples drawn{query.after.time, has_ended ? *query.before : latest_end};
   if (query.max_count > 0) {
     SampleCandidates candidates(query.max_count);
-    visit_samples(
-        query.direction, drawn.start, drawn.end,
-        [&](const RetainedSample& retained) {
-          if (retained.matches(query.filter)) candidates.add_sample(retained);
-        },
-        find_sample_partition(query.filter.destination));
+    const auto add_sample = [&](const RetainedSample& retained) {
+      if (retained.matches(query.filter)) candidates.add_sample(retained);
+    };
+    const Prefix& destination = query.filter.destination;
+    const IncidentSampler& incident_sampler = incident_samplers_[query.direction];
+    if (incident_sampler.has_samples(destination, drawn.start)) {
+      incident_sampler.visit_samples(destination, drawn.start, drawn.end, add_sample);
+    } else {
+      visit_samples(query.direction, drawn.start, drawn.end, add_sample,
+                    find_sample_partition(destination));
+    }
     drawn.samples = candidates.take_samples();
     drawn.offered_count = std::llround(candidates.get_offered_count());
   }

@@ -10,6 +10,7 @@
 
 #include "probe/flow_queries.h"
 #include "probe/handshake_monitor.h"
+#include "probe/incident_sampler.h"
 #include "probe/recorder_group.h"
 #include "probe/sample_provider.h"
 
@@ -23,6 +24,7 @@ struct SampleQuery {
   size_t min_count = 0;
   size_t max_count = 0;
   Duration timeout{};
+  bool is_passive = false;  // It belongs to no incident.
 };
 
 struct DrawnSamples {
@@ -64,9 +66,7 @@ class PacketSampler final : public SampleProvider {
     histories_[direction].visit_samples(start, end, visit, partition);
     if (end < slice_start_) return;
     recorders_.visit_recordings(direction, [&](const Recording& recording) {
-      for (const RetainedSample& retained : recording.sample_ring.get_samples()) {
-        if (start < retained.sample.time && retained.sample.time <= end) visit(retained);
-      }
+      recording.sample_ring.visit_samples(start, end, visit);
     });
   }
   RecorderGroup& get_recorders() const { return recorders_; }
@@ -109,6 +109,9 @@ class PacketSampler final : public SampleProvider {
   std::vector<Prefix> own_prefixes_;
   bool knows_own_prefixes_ = false;
   std::array<SampleHistory, 2> histories_;  // These arrays are indexed by Direction.
+  std::array<IncidentSampler, 2> incident_samplers_{
+      IncidentSampler(recorders_, wire::DIRECTION_IN),
+      IncidentSampler(recorders_, wire::DIRECTION_OUT)};
   std::array<std::map<Prefix, RequestedPrefix>, 2> requested_prefixes_;
   std::list<PendingQuery> pending_queries_;
 };

@@ -23,12 +23,15 @@ Duration get_learning_delay(Duration learned_time) {
 }  // namespace
 
 ProfileKeeper::ProfileKeeper(EventLoop& loop, const CeilingKeeper& ceilings,
-                             SampleProvider& sampler, std::shared_ptr<FileSystem> file_system)
+                             SampleProvider& sampler, std::shared_ptr<FileSystem> file_system,
+                             PacketRate link_rate)
     : loop_(loop),
       ceilings_(ceilings),
       sampler_(sampler),
+      link_rate_(link_rate),
       file_(loop, std::move(file_system), kProfileFormat),
-      tables_{ProfileTable(loop.generate_random()), ProfileTable(loop.generate_random())} {
+      tables_{ProfileTable(loop.generate_random(), link_rate),
+              ProfileTable(loop.generate_random(), link_rate)} {
   wire::StoredProfiles message;
   file_.read_latest(message, [&] { return restore_tables(message); });
 }
@@ -37,8 +40,10 @@ Result<> ProfileKeeper::restore_tables(const wire::StoredProfiles& message) {
   if (std::cmp_not_equal(message.tables_size(), tables_.size())) {
     return make_error(ErrorCode::kCorrupt, "the table count is {}", message.tables_size());
   }
-  BIFROST_ASSIGN(auto inbound, ProfileTable::decode(message.tables(0), loop_.generate_random()));
-  BIFROST_ASSIGN(auto outbound, ProfileTable::decode(message.tables(1), loop_.generate_random()));
+  BIFROST_ASSIGN(auto inbound,
+                 ProfileTable::decode(message.tables(0), loop_.generate_random(), link_rate_));
+  BIFROST_ASSIGN(auto outbound,
+                 ProfileTable::decode(message.tables(1), loop_.generate_random(), link_rate_));
   tables_ = {std::move(inbound), std::move(outbound)};
   write_time_ = loop_.now();
   return {};
@@ -51,12 +56,14 @@ void ProfileKeeper::set_own_prefixes(std::span<const Prefix> prefixes) {
 
 wire::NormalProfile ProfileKeeper::build_profile(const Prefix& destination, Direction direction,
                                                  size_t max_count) {
-  const auto ceilings = ceilings_.get_table(direction).find_ceilings(destination);
+  const auto ceilings = ceilings_.find_precise_ceilings(direction, destination);
   if (!ceilings) return {};
   ProfileTable& table = tables_[direction];
   wire::NormalProfile profile = encode_profile_packets(
       table.draw_packets(destination, std::min(max_count, kMaxSamplesPerQuery)));
-  profile.set_learned_ms(to_milliseconds(table.get_learned_time(destination)));
+  profile.set_unseen_pps(float(table.bound_unseen_pps(destination)));
+  if (profile.unseen_pps() == 0 || !profile.weights_pps().empty())
+    profile.set_learned_ms(to_milliseconds(table.get_learned_time(destination)));
   profile.mutable_ceilings_pps()->Assign(ceilings->begin(), ceilings->end());
   return profile;
 }
@@ -100,7 +107,9 @@ void ProfileKeeper::learn_seconds(Direction direction, std::vector<RecordedSecon
 void ProfileKeeper::learn_second(Direction direction, std::span<const RecordedSecond> seconds) {
   const TimePoint start = std::max(seconds[0].start, *start_time_);
   const TimePoint end = seconds[0].end;
-  ProfileSecond second{.duration = end - start, .excluded_ranges = ceilings_.get_watched_ranges()};
+  ProfileSecond second{.duration = end - start,
+                       .max_probability = 1 / sampler_.get_export_sampling_rate(),
+                       .excluded_ranges = ceilings_.get_watched_ranges()};
   second.excluded_ranges.insert(ceilings_.get_table(direction).get_unlearned_ranges());
   for (const RecordedSecond& recorded : seconds.first(std::min<size_t>(seconds.size(), 2))) {
     second.excluded_ranges.insert(recorded.exceeded_ranges);

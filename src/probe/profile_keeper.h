@@ -15,7 +15,7 @@ class ProfileKeeper {
  public:
   // Reads the stored profiles, which blocks. With a null `file_system`, nothing is stored.
   ProfileKeeper(EventLoop& loop, const CeilingKeeper& ceilings, SampleProvider& sampler,
-                std::shared_ptr<FileSystem> file_system);
+                std::shared_ptr<FileSystem> file_system, PacketRate link_rate = {});
 
   // Samples of the own prefixes exist from the first call onward.
   void set_own_prefixes(std::span<const Prefix> prefixes);
@@ -38,6 +38,7 @@ class ProfileKeeper {
   EventLoop& loop_;
   const CeilingKeeper& ceilings_;
   SampleProvider& sampler_;
+  const PacketRate link_rate_;
   SnapshotFile file_;
   RangeSet own_ranges_;
   std::optional<TimePoint> start_time_;

@@ -36,6 +36,7 @@ struct RetainedSample {
   uint8_t ttl = 0;
   bool is_completed = false;             // For an answered SYN.
   FlowLabel flow = FlowLabel::kUnknown;  // Set by label_link_flows().
+  uint8_t ack_delay_bin = 0;             // For a completed SYN. See AckDelayHistogram.
   uint32_t ack_number = 0;               // For an answered SYN: the number that completes it.
   FlowKey quoted_flow = 0;               // For an ICMP error.
 

@@ -35,7 +35,8 @@ Result<> SampleResponder::handle_request(const wire::SampleRequest& request,
                     .after = {manager.to_local_time(request.after_ns()), manager.clock_error},
                     .min_count = request.min_count(),
                     .max_count = request.max_count(),
-                    .timeout = 1ms * request.timeout_ms()};
+                    .timeout = 1ms * request.timeout_ms(),
+                    .is_passive = request.is_passive()};
   if (request.has_before_ns()) query.before = manager.to_local_time(request.before_ns());
   std::optional<TimePoint> handshake_start;
   if (request.has_handshakes_after_ns()) {
@@ -102,8 +103,11 @@ wire::HandshakeReport SampleResponder::build_handshake_report(const TrafficFilte
   HandshakeMonitor& handshakes = sampler_.get_handshakes();
   handshakes.update_trackers();
   SampleCandidates candidates(std::min(max_count, kMaxSamplesPerQuery));
-  handshakes.get_tracker(direction).visit_handshakes(
-      start, end,
+  const HandshakeTracker& tracker = handshakes.get_tracker(direction);
+  const Duration ack_timeout = tracker.compute_ack_timeout(filter.destination);
+  const TimePoint known_end = std::min(end, tracker.get_known_through(ack_timeout));
+  tracker.visit_handshakes(
+      start, known_end,
       [&](const RetainedSample& syn) {
         if (syn.matches(filter)) candidates.add_sample(syn);
       },
@@ -119,10 +123,10 @@ wire::HandshakeReport SampleResponder::build_handshake_report(const TrafficFilte
   *report.mutable_completed() = encode_index_set(completed_indexes);
 
   const Prefix& destination = filter.destination;
-  const HandshakeRates rates = handshakes.measure_rates(filter, direction, start, end);
+  const HandshakeRates rates = handshakes.measure_rates(filter, direction, start, known_end);
   report.set_known_ms(to_milliseconds(rates.known_time));
-  report.set_ack_timeout_ms(to_milliseconds(handshakes.get_tracker(direction).get_ack_timeout()));
-  const TimePoint read_through = handshakes.get_tracker(direction).get_acks_read_through();
+  report.set_ack_timeout_ms(to_milliseconds(ack_timeout));
+  const TimePoint read_through = tracker.get_acks_read_through();
   report.set_ack_lag_ms(to_milliseconds(end - std::min(end, read_through)));
   report.set_answered_pps(rates.answered_pps);
   report.set_completed_pps(rates.completed_pps);
@@ -131,7 +135,9 @@ wire::HandshakeReport SampleResponder::build_handshake_report(const TrafficFilte
   report.set_are_answers_visible(!samples.empty() || rates.peak_answered_pps > 0 ||
                                  profile.are_answers_visible(destination));
   if (find_ceilings(destination, direction) && profile.get_learned_time(destination) > 0s) {
-    report.set_usual_completed_pps(profile.get_completed_pps(destination));
+    const double usual_pps = profile.get_completed_pps(destination);
+    if (usual_pps > 0 || profile.bound_unseen_pps(destination) == 0)
+      report.set_usual_completed_pps(usual_pps);
   }
   return report;
 }
@@ -151,9 +157,22 @@ Result<wire::SampleResponse> SampleResponder::find_awaited_acks(const wire::Samp
   const TimePoint start = manager.to_local_time(request.handshakes_after_ns()) - kMaxSynTimeError;
   wire::SampleResponse response;
   response.set_request_id(request.request_id());
-  *response.mutable_found_acks() = encode_index_set(
-      handshakes.get_tracker(request.direction())
-          .find_acks(syns.get_inputs(), {awaited.ack_numbers().data(), syns.size()}, start));
+  const HandshakeTracker& tracker = handshakes.get_tracker(request.direction());
+  const std::vector<uint32_t> found_indexes =
+      tracker.find_acks(syns.get_inputs(), {awaited.ack_numbers().data(), syns.size()}, start);
+  *response.mutable_found_acks() = encode_index_set(found_indexes);
+  // The oldest SYN arrived at handshakes_after_ns.
+  const auto& ages_ms = awaited.syns().ages_ms();
+  const TimePoint reference_time = manager.to_local_time(request.handshakes_after_ns()) +
+                                   1ms * (ages_ms.empty() ? 0 : std::ranges::max(ages_ms));
+  std::vector<uint32_t> unknown_indexes;
+  for (uint32_t index = 0; index < syns.size(); ++index) {
+    if (!std::ranges::binary_search(found_indexes, index) &&
+        tracker.may_lack_ack(syns.get_sample(index, reference_time))) {
+      unknown_indexes.push_back(index);
+    }
+  }
+  *response.mutable_unknown_acks() = encode_index_set(unknown_indexes);
   return response;
 }
 

@@ -34,8 +34,12 @@ class SampleRing {
   // second.
   std::vector<RetainedSample> take_slice();
 
-  // The open slice, oldest first.
-  std::span<const RetainedSample> get_samples() const { return samples_; }
+  // Calls visit(const RetainedSample&) for each sample of the open slice within (start, end].
+  void visit_samples(TimePoint start, TimePoint end, const auto& visit) const {
+    for (const RetainedSample& retained : samples_) {
+      if (start < retained.sample.time && retained.sample.time <= end) visit(retained);
+    }
+  }
 
  private:
   // Per slice. Thinning reduces a partition or a slice to 3/4 of its capacity.

@@ -135,6 +135,8 @@ void TrafficMonitor::add_table_slice(Direction direction, TimePoint now) {
   const TimePoint drained_through = recorders_.get_drained_through(direction);
   TimePoint counted_through = TimePoint::max();
   std::vector<std::vector<TrafficCount>> watch_counts;
+  HostCeilings& host_ceilings = ceilings_.get_host_ceilings(direction);
+  std::vector<HostCounts> host_counts;
   // One visit takes all counts with their time, because an overloaded input adds them in steps.
   recorders_.visit_recordings(direction, [&](Recording& recording) {
     watch_counts.push_back(recording.filter_counter.restart_counts(counted_filters_));
@@ -142,7 +144,10 @@ void TrafficMonitor::add_table_slice(Direction direction, TimePoint now) {
         std::min(counted_through, recording.counted_through.value_or(drained_through));
     slice.sample.merge(recording.rate_sampler.take_sample());
     packet_count += std::exchange(recording.new_packet_count, 0);
+    if (host_ceilings.is_active())
+      host_counts.push_back(recording.host_counter.take_counts(now - slice_start_));
   });
+  if (host_ceilings.is_active()) host_ceilings.add_counts(host_counts, slice_start_, now);
   add_watch_counts(direction, counted_filters_.get(), watch_counts);
   double byte_count = 0;
   for (const RateEntry& entry : slice.sample.get_entries()) byte_count += entry.get_byte_count();
@@ -170,6 +175,11 @@ void TrafficMonitor::add_table_slice(Direction direction, TimePoint now) {
     link.learning_timer = loop_.schedule(std::max<Duration>(*end - now, 0s), [this] {
       recorders_.synchronize_inputs();
       close_slice();
+    });
+  }
+  if (host_counts.empty() && host_ceilings.is_active()) {
+    recorders_.visit_recordings(direction, [&](Recording& recording) {
+      recording.host_counter.take_counts(now - slice_start_);
     });
   }
   link.packet_counter.Increment(double(packet_count));
@@ -322,7 +332,10 @@ wire::RateReport TrafficMonitor::report_rates(const TrafficFilter& filter, Direc
   watch.directions[direction].rate.fill_report(reference_time, report);
   report.set_counted_ms(to_milliseconds(
       get_counted_time(direction, filter.pattern.is_empty() ? TimePoint::min() : watch.start)));
-  if (const auto ceilings = ceilings_.get_table(direction).find_ceilings(filter.destination)) {
+  // An estimated rate has the sampling error that only the table's ceilings allow for.
+  if (const auto ceilings =
+          report.is_exact() ? ceilings_.find_precise_ceilings(direction, filter.destination)
+                            : ceilings_.get_table(direction).find_ceilings(filter.destination)) {
     report.set_ceiling_pps((*ceilings)[filter.vector]);
     report.set_min_ceiling_pps(std::ranges::min(*ceilings));
   }

@@ -100,12 +100,14 @@ void remove_excess_proofs(const ReceivedSamples& received, std::span<const FlowM
 void FlowMatch::merge(const FlowMatch& other) {
   role = std::max(role, other.role);
   sent_pps += other.sent_pps;
+  is_forgotten |= other.is_forgotten;
 }
 
 std::vector<FlowLabel> label_flows(const ReceivedSamples& received,
                                    std::span<const FlowMatch> matches) {
   std::vector<FlowLabel> labels(matches.size());
   std::ranges::transform(matches, labels.begin(), [](const FlowMatch& match) {
+    if (match.is_forgotten && match.role <= wire::FLOW_ROLE_SERVER) return FlowLabel::kForgotten;
     if (match.role == wire::FLOW_ROLE_NONE) return FlowLabel::kUnknown;
     return match.role == wire::FLOW_ROLE_SERVER ? FlowLabel::kAnswered : FlowLabel::kProven;
   });
@@ -117,13 +119,17 @@ wire::FlowMatches encode_flow_matches(Direction direction, std::span<const FlowM
   wire::FlowMatches message;
   message.set_direction(direction);
   std::vector<uint32_t> indexes;
+  std::vector<uint32_t> forgotten_indexes;
   for (uint32_t index = 0; index < matches.size(); ++index) {
+    if (matches[index].is_forgotten) forgotten_indexes.push_back(index);
     if (matches[index].role == wire::FLOW_ROLE_NONE) continue;
     indexes.push_back(index);
     message.add_roles(matches[index].role);
     message.add_sent_pps(float(matches[index].sent_pps));
   }
   *message.mutable_samples() = encode_index_set(indexes);
+  if (!forgotten_indexes.empty())
+    *message.mutable_forgotten() = encode_index_set(forgotten_indexes);
   return message;
 }
 
@@ -142,6 +148,8 @@ Result<std::vector<FlowMatch>> decode_flow_matches(const wire::FlowMatches& mess
       return make_input_error("flow match {} has an invalid role or sent_pps", index);
     matches[indexes[index]] = {message.roles(index), sent_pps};
   }
+  BIFROST_ASSIGN(const auto forgotten_indexes, decode_index_set(message.forgotten(), sample_count));
+  for (const uint32_t index : forgotten_indexes) matches[index].is_forgotten = true;
   return matches;
 }
 

@@ -20,6 +20,7 @@ inline constexpr uint16_t kMinEphemeralPort = 32768;
 struct FlowMatch {
   wire::FlowRole role = wire::FLOW_ROLE_NONE;
   double sent_pps = 0;
+  bool is_forgotten = false;  // A full table may have lost a packet that would raise `role`.
 
   // Adds the match of another capture thread or link.
   void merge(const FlowMatch& other);

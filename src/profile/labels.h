@@ -23,6 +23,8 @@ struct NormalTraffic {
   std::vector<ObservedPacket> packets;  // Of all vectors.
   bool is_silent =
       false;  // There are none although the probes have learned. Else none label nothing.
+  // Traffic of up to this mean rate may be normal although `packets` lack it. 0 if `is_silent`.
+  double unseen_pps = 0;
   std::optional<std::array<double, wire::Vector_ARRAYSIZE>> ceilings_pps;
   bool is_partial = false;  // A probe did not answer, so the ceilings do not bound every link.
   // Every probe has answered, so the profile covers the links of the probes' own samples.

@@ -13,9 +13,10 @@ enum class Handshake : uint8_t { kUnknown, kComplete, kIncomplete };
 // What the destination's own packets show about a packet, beside the handshake of a SYN.
 enum class FlowLabel : uint8_t {
   kUnknown,
-  kFailed,    // A SYN to an address and port that answers none.
-  kAnswered,  // The destination sends on the flow, as it also does in answer to forged packets.
-  kProven,    // The packet acknowledges the destination's, or belongs to a flow that it began.
+  kFailed,     // A SYN to an address and port that answers none.
+  kAnswered,   // The destination sends on the flow, as it also does in answer to forged packets.
+  kProven,     // The packet acknowledges the destination's, or belongs to a flow that it began.
+  kForgotten,  // A full flow table may have lost the proof, so the packet is no evidence.
 };
 
 struct ObservedPacket {

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <functional>
+#include <map>
 
 #include "common/protocol_limits.h"
 #include "profile/flood_signature.h"
@@ -64,6 +65,26 @@ std::optional<TrafficFilter> find_fragment_signature(const VectorTraffic& traffi
     return std::nullopt;
   }
   return fragments;
+}
+
+// Without normal packets the search proposes the whole vector, which includes any clients that the
+// profile has missed. Clients do not share one source port, as reflectors do.
+std::optional<TrafficFilter> find_shared_source_port(const VectorTraffic& traffic) {
+  constexpr double kMinPortFraction = 0.1;
+  TrafficFilter signature = traffic.plain.filter;
+  if (traffic.get_unseen_pps() == 0 || signature.source_port ||
+      !signature.pattern.source_ports.empty() || !has_ports(signature.vector) ||
+      get_vector_definition(signature.vector, signature.destination.address.is_ipv6).source_port) {
+    return std::nullopt;
+  }
+  std::map<std::optional<uint16_t>, double> rates_pps;
+  for (const ObservedPacket* packet : traffic.rest)
+    rates_pps[packet->input.get_source_port()] += packet->weight_pps;
+  const auto [port, pps] =
+      *std::ranges::max_element(rates_pps, {}, [](const auto& entry) { return entry.second; });
+  if (!port || pps < kMinPortFraction * sum_weights(traffic.rest)) return std::nullopt;
+  signature.source_port = port;
+  return signature;
 }
 
 // A new client's prefix is as dense and as unknown as a flood's, so each must prove to be one.
@@ -173,6 +194,11 @@ bool is_flood_by_values(const VectorTraffic& traffic, const TrafficFilter& signa
   if (!is_forged && resembles_transfer(matched) && !traffic.exceeds_ceiling(pps + dropped_pps))
     return false;
   if (is_forged && !signature.pattern.sources.empty()) return true;
+  // A crowd of the clients that the profile may have missed.
+  if (!is_forged && traffic.input.has_rates &&
+      pps + dropped_pps < 2 * kCrowdCeilingFactor * traffic.get_unseen_pps()) {
+    return false;
+  }
   if ((traffic.normal.empty() && traffic.is_named()) || is_new_vector(traffic, matched))
     return true;
   if (traffic.is_new_protocol() && pps > kCeilingMarginPps) return true;
@@ -232,6 +258,8 @@ std::optional<SelectedSignature> select_signature(const VectorTraffic& traffic,
   const PacketPointers searched = thin_packets(traffic.rest);
   const PacketPointers normal = thin_packets(traffic.normal);
   BestSignature best{traffic};
+  if (normal.empty()) best.consider(find_shared_source_port(traffic));
+  if (best.filter) return SelectedSignature{*best.filter};
   best.consider(find_header_signature(base, searched, normal, kMaxNormalFraction));
   best.consider(find_internal_signature(base, searched, traffic.normal,
                                         traffic.input.normal.internal_prefixes));

@@ -72,6 +72,16 @@ bool has_forged_verified_sources(const PacketPointers& packets, const NormalTraf
   return forged_count > incomplete_count / 2;
 }
 
+// A busy link leaves a host so few samples that a frequent header value may have none.
+bool has_coarse_profile(const VectorTraffic& traffic) {
+  constexpr double kMaxUnseenFraction = 0.05;
+  constexpr double kMaxNegligibleMatchPps = 2;
+  if (traffic.profile.empty()) return traffic.get_unseen_pps() > 0;
+  const double unseen_fraction = kUnseenCountMargin / static_cast<double>(traffic.profile.size());
+  return unseen_fraction > kMaxUnseenFraction &&
+         unseen_fraction * sum_weights(traffic.profile) > kMaxNegligibleMatchPps;
+}
+
 // A crowd's connections bring their ACKs and resets.
 void allow_for_clients(std::span<VectorTraffic> vectors) {
   const auto syns = std::ranges::find(vectors, wire::VECTOR_TCP_SYN, [](const VectorTraffic& each) {
@@ -148,11 +158,11 @@ VectorTraffic::VectorTraffic(const LabelInput& label_input, const TrafficFilter&
   plain.may_hide_clients =
       !normal.empty() && normal.size() - profile.size() < kMinLocatedClientCount;
   plain.forges_verified_sources = has_forged_verified_sources(rest, known);
-  if (plain.uses_handshakes) plain.usual_client_pps = sum_weights(profile);
+  if (plain.uses_handshakes) plain.usual_client_pps = sum_weights(profile) + get_unseen_pps();
   // On a busy link, a vector without packets has the ceiling of the sampling error.
   if (known.ceilings_pps && normal.empty() && can_lack_vector() &&
       plain.ceiling_pps <= std::ranges::min(*known.ceilings_pps)) {
-    plain.ceiling_pps = kCeilingMarginPps;
+    plain.ceiling_pps = std::min(*plain.ceiling_pps, kCeilingMarginPps + 2 * known.unseen_pps);
   }
   baseline =
       compute_baseline(plain.ceiling_pps, profile, input.has_rates ? sum_weights(proven) : 0);
@@ -174,14 +184,17 @@ void VectorTraffic::add_signature(const TrafficFilter& signature) {
   const PacketPointers reference = select_reference(signature);
   const double matched_count = count_normal_matches(reference, signature);
   const double learned_pps = sum_weights(select_packets(profile, signature));
-  group.normal_pps = matched_count > 0 ? learned_pps : 0;
+  group.normal_pps = std::max(matched_count > 0 ? learned_pps : 0, get_unseen_pps());
   // The profile gives a mean, which periodic traffic exceeds. A partial one lacks some services.
   const bool covers_samples = input.normal.has_all_probes && input.has_rates;
-  group.needs_link_evidence =
-      may_match_hidden_clients || learned_pps > 0 || (input.normal.is_partial && !covers_samples);
+  group.needs_link_evidence = may_match_hidden_clients || learned_pps > 0 ||
+                              has_coarse_profile(*this) ||
+                              (input.normal.is_partial && !covers_samples);
   group.accepts_rise = !may_match_hidden_clients;
   group.normal_ratio = (matched_count + kUnseenCountMargin) /
                        (static_cast<double>(reference.size()) - matched_count + kUnseenCountMargin);
+  // The vector may be normal although the profile lacks it, and a narrower filter spares it.
+  group.has_normal_packets |= get_unseen_pps() > 0 && signature != plain.filter;
   // A leased filter may match the clients, whose normal rate only a profile would give.
   if (profile.empty() && group.normal_ratio > 1) group.has_normal_packets = false;
   std::erase_if(rest, [&](const ObservedPacket* packet) { return packet->fits(signature); });
@@ -206,7 +219,13 @@ void VectorTraffic::add_limited_traffic(const LimitedTraffic& limited) {
 }
 
 bool VectorTraffic::can_lack_vector() const {
-  return (!input.normal.packets.empty() || input.normal.is_silent) && !plain.uses_handshakes;
+  const NormalTraffic& known = input.normal;
+  const bool is_bounded = known.unseen_pps > 0 && known.ceilings_pps && input.has_rates;
+  return (!known.packets.empty() || known.is_silent || is_bounded) && !plain.uses_handshakes;
+}
+
+double VectorTraffic::get_unseen_pps() const {
+  return profile.empty() ? input.normal.unseen_pps : 0;
 }
 
 bool VectorTraffic::lacks_profile() const {

@@ -48,6 +48,8 @@ struct VectorTraffic {
   // True if the profile's lack of this vector means that the vector is not normal.
   bool can_lack_vector() const;
   bool lacks_profile() const;
+  // The rate that this vector may normally have although the profile lacks it, or else 0.
+  double get_unseen_pps() const;
   // The ceiling of such traffic is that of all vectors, so only the profile shows that it is new.
   bool is_new_protocol() const;
   bool exceeds_ceiling(double pps, double factor = 1) const;

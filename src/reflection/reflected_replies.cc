@@ -55,7 +55,7 @@ std::optional<double> find_normal_reply_pps(const NormalTraffic& normal, uint16_
       pps += packet.weight_pps;
     }
   }
-  return pps;
+  return std::max(pps, normal.unseen_pps);
 }
 
 void ReflectorSet::add_reflector(const IpAddress& address) {

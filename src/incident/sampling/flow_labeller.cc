@@ -81,14 +81,23 @@ void remove_failed_syns_from_handshakes(WeightedSamples& samples) {
   }
 }
 
-void remove_samples_with_flows(WeightedSamples& samples) {
+// Without their labels, downloads would look like a flood.
+void remove_forgotten_samples(WeightedSamples& samples) {
   const std::vector<Sample> old_samples = std::exchange(samples.samples, {});
   const std::vector<SampleDetail> old_details = std::exchange(samples.details, {});
   for (size_t index = 0; index < old_samples.size(); ++index) {
-    if (matches_vector(old_samples[index].input, wire::VECTOR_TCP_SYN))
+    if (old_details[index].flow != FlowLabel::kForgotten)
       samples.add_sample(old_samples[index], old_details[index]);
   }
   samples.is_partial = true;
+}
+
+void remove_samples_with_flows(WeightedSamples& samples) {
+  for (size_t index = 0; index < samples.samples.size(); ++index) {
+    if (!matches_vector(samples.samples[index].input, wire::VECTOR_TCP_SYN))
+      samples.details[index].flow = FlowLabel::kForgotten;
+  }
+  remove_forgotten_samples(samples);
 }
 
 }  // namespace
@@ -113,15 +122,21 @@ std::vector<FlowMatch> combine_flow_matches(std::span<const Sample> samples,
     FlowMatch& match = matches[index] = get_match(FlowOrigin::kVictim);
     if (may_be_backscatter(samples[index].input, destination))
       match.merge(get_match(FlowOrigin::kDelivered));
+    // Forged packets can fill the other links' tables, so those count only in place of the
+    // victim's.
+    match.is_forgotten = sums.contains(FlowOrigin::kVictim)
+                             ? get_match(FlowOrigin::kVictim).is_forgotten
+                             : get_match(FlowOrigin::kDeparted).is_forgotten;
     if (match.role != wire::FLOW_ROLE_NONE) continue;
-    match = get_match(FlowOrigin::kCustomer);
-    match.role = std::min(match.role, wire::FLOW_ROLE_SERVER);
-    if (has_all_links && match.role == wire::FLOW_ROLE_NONE &&
+    FlowMatch other = get_match(FlowOrigin::kCustomer);
+    other.role = std::min(other.role, wire::FLOW_ROLE_SERVER);
+    if (has_all_links && other.role == wire::FLOW_ROLE_NONE &&
         get_match(FlowOrigin::kForged).role == wire::FLOW_ROLE_NONE &&
         !destination.contains(samples[index].input.get_source())) {
-      match = get_match(FlowOrigin::kDeparted);
-      match.merge(get_match(FlowOrigin::kDelivered));
+      other = get_match(FlowOrigin::kDeparted);
+      other.merge(get_match(FlowOrigin::kDelivered));
     }
+    match = {other.role, other.sent_pps, match.is_forgotten};
   }
   return matches;
 }
@@ -228,7 +243,7 @@ void FlowLabeller::add_response(const LinkId& link, const Result<wire::SampleRes
 void FlowLabeller::finish_lookup(Lookup& lookup) {
   WeightedSamples& samples = lookup.samples;
   if (lookup.has_failed) {
-    // Without their labels, downloads would look like a flood. The next samples omit that probe.
+    // The next samples omit that probe.
     static auto& counter =
         get_counter("incident_failed_flow_lookups_total",
                     "Sample batches that lost their flow labels to a failed probe.");
@@ -251,6 +266,17 @@ void FlowLabeller::finish_lookup(Lookup& lookup) {
   }
   remove_failed_syns_from_handshakes(samples);
   label_unquoted_errors(samples);
+  if (const auto count =
+          std::ranges::count(samples.details, FlowLabel::kForgotten, &SampleDetail::flow)) {
+    static auto& counter = get_counter("incident_forgotten_flow_samples_total",
+                                       "Samples that were not used because a flow table was full.");
+    counter.Increment(double(count));
+    spdlog::warn(
+        "{} samples toward {} are not used, because a probe's flow table was full at their time; "
+        "link_rate_pps sizes it",
+        count, to_string(lookup.destination));
+    remove_forgotten_samples(samples);
+  }
   lookup.on_done(std::move(samples));
 }
 

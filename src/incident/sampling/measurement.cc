@@ -186,11 +186,12 @@ bool is_valid_profile(const wire::NormalProfile& profile) {
          decode_index_set(profile.provisional(), profile.samples().ages_ms_size()) &&
          decode_index_set(profile.proven(), profile.samples().ages_ms_size()) &&
          profile.weights_pps_size() == profile.samples().ages_ms_size() &&
-         std::ranges::all_of(profile.weights_pps(), is_rate) &&
+         is_rate(profile.unseen_pps()) && std::ranges::all_of(profile.weights_pps(), is_rate) &&
          std::ranges::all_of(profile.ceilings_pps(), is_rate);
 }
 
 void add_profile_packets(const wire::NormalProfile& message, NormalTraffic& normal) {
+  normal.unseen_pps += message.unseen_pps();
   const SampleBatchView batch = *SampleBatchView::create(message.samples());
   for (size_t index = 0; index < batch.size(); ++index) {
     normal.packets.push_back({.input = batch.get_input(index),
@@ -290,6 +291,7 @@ bool is_valid_response(const wire::SampleResponse& response) {
 wire::HeldProfile encode_held_profile(const NormalTraffic& normal) {
   wire::HeldProfile message;
   *message.mutable_packets() = encode_profile_packets(normal.packets);
+  message.mutable_packets()->set_unseen_pps(float(normal.unseen_pps));
   message.mutable_ceilings_pps()->Assign(normal.ceilings_pps->begin(), normal.ceilings_pps->end());
   message.set_is_silent(normal.is_silent);
   message.set_is_recent(normal.is_recent);

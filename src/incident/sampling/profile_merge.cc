@@ -15,6 +15,7 @@ NormalTraffic merge_normal_traffic(NormalTraffic previous, NormalTraffic latest,
   if (get_rank(latest, is_complete) < get_rank(previous, !previous.is_partial)) {
     latest.ceilings_pps = previous.ceilings_pps;
     latest.is_silent = previous.is_silent;
+    latest.unseen_pps = previous.unseen_pps;
     latest.is_recent = previous.is_recent;
     latest.is_partial = previous.is_partial;
     latest.has_all_probes = previous.has_all_probes;

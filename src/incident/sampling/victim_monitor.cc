@@ -39,6 +39,28 @@ bool has_traffic(const wire::SampleResponse& response) {
   return response.rates().peak_pps() > 0 || response.offered_count() > 0;
 }
 
+// `indexes` has the index in `details` of each awaited ACK.
+void apply_ack_lookups(const auto& responses, std::span<const size_t> indexes,
+                       std::span<SampleDetail> details) {
+  const auto visit_details = [&](const wire::IndexSet& set, const auto& visit) {
+    for (const uint32_t index :
+         decode_index_set(set, indexes.size()).value_or(std::vector<uint32_t>())) {
+      visit(details[indexes[index]]);
+    }
+  };
+  for (const wire::SampleResponse& response : responses) {
+    visit_details(response.found_acks(),
+                  [](SampleDetail& detail) { detail.handshake = Handshake::kComplete; });
+  }
+  for (const wire::SampleResponse& response : responses) {
+    visit_details(response.unknown_acks(), [](SampleDetail& detail) {
+      if (detail.handshake == Handshake::kComplete) return;
+      detail.handshake = Handshake::kUnknown;
+      detail.handshake_weight = detail.answered_weight = 0;
+    });
+  }
+}
+
 }  // namespace
 
 struct VictimMonitor::Survey {
@@ -455,13 +477,8 @@ void VictimMonitor::join_handshakes(const std::vector<SamplingPoint>& points,
   send_requests(
       points, std::move(request),
       [this, indexes, measurement = std::move(measurement)](const Survey& survey) mutable {
-        for (const wire::SampleResponse& response : survey.responses | std::views::values) {
-          const auto found = decode_index_set(response.found_acks(), indexes.size());
-          if (!found) continue;
-          for (const uint32_t index : *found) {
-            measurement.samples.details[indexes[index]].handshake = Handshake::kComplete;
-          }
-        }
+        apply_ack_lookups(survey.responses | std::views::values, indexes,
+                          measurement.samples.details);
         label_flows(std::move(measurement));
       });
 }

@@ -181,6 +181,38 @@ TEST_P(FlowTableTest, AnswersToAFloodEvictNoConnectionAndStayBounded) {
   EXPECT_NEAR(counts[TimePoint(1001s)][wire::VECTOR_UDP], 1e6, 256);
 }
 
+TEST_P(FlowTableTest, SegmentsBeyondTheBudgetMakeOnlyTheirTimeAndProtocolUnknown) {
+  const PacketSpec sent = make_sent(kProtocolTcp, 443, 50000);
+  batch_.inputs.fill(build_digest_input(make_sent(kProtocolTcp, 443, 50001)));
+  batch_.packet_count = PacketBatch::kCapacity;
+  for (int index = 0; index < 2000; ++index)
+    table_.add_packets(batch_, PacketColumns(batch_), hosts_, now_);
+  send(sent);
+  const Sample skipped{build_digest_input(make_reply(sent)), now_};
+  EXPECT_EQ(table_.find_match(skipped), FlowMatch{.is_forgotten = true});
+  const PacketSpec datagram = make_reply(make_sent(kProtocolUdp, 50000, 123));
+  EXPECT_EQ(table_.find_match({build_digest_input(datagram), now_}), FlowMatch{});
+  now_ += 2s;
+  send(make_sent(kProtocolTcp, 443, 50002));
+  EXPECT_EQ(table_.find_match(skipped), FlowMatch{.is_forgotten = true});
+  EXPECT_EQ(table_.find_match({skipped.input, now_}), FlowMatch{});
+}
+
+TEST_P(FlowTableTest, AnswersOfMoreHostsThanTheTableCountsAreEstimated) {
+  const Prefix prefix = make_prefix(host_, GetParam() ? 48 : 16);
+  const PrefixIndex hosts(std::array{prefix});
+  PacketSpec answer = make_sent(kProtocolUdp, 3478, 40000);
+  for (int index = 0; index < 200'000; ++index) {
+    store_big_u16(&answer.source.bytes[GetParam() ? 14 : 2], random_());
+    batch_.inputs[0] = build_digest_input(answer);
+    batch_.packet_count = 1;
+    table_.add_packets(batch_, PacketColumns(batch_), hosts, now_);
+  }
+  std::map<TimePoint, AnswerCounts> counts;
+  ASSERT_TRUE(table_.count_answers(to_address_range(prefix), counts));
+  EXPECT_NEAR(counts[now_][wire::VECTOR_UDP], 200'000, 20'000);
+}
+
 TEST_P(FlowTableTest, WholeBatchesKeepEachFlowAndItsNumberWhileTheTableGrows) {
   std::vector<PacketSpec> specs(100 * PacketBatch::kCapacity);
   for (size_t index = 0; index < specs.size(); ++index) {

@@ -220,6 +220,41 @@ TEST_F(LabelsTest, KnownIssueCopiesWithoutAnIdentificationPassForPolls) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_groups().front().is_signature), "is_signature");
 }
 
+TEST_F(LabelsTest, VectorThatTheProfileMayHaveMissedIsNoSignature) {
+  filter_.vector = wire::VECTOR_UDP;
+  add_packets(normal_.packets, wire::VECTOR_TCP_ACK, 100, 2);
+  normal_.ceilings_pps->fill(7100);
+  normal_.unseen_pps = 150;
+  add_packets(samples_, wire::VECTOR_UDP, 120, 120);
+  const TrafficGroup group = get_groups().front();
+  EXPECT_FALSE(group.is_signature);
+  EXPECT_EQ(group.ceiling_pps, 320);
+}
+
+TEST_F(LabelsTest, SignatureThatAProfileOfFewSamplesLacksNeedsARiseOnTheLink) {
+  filter_.vector = wire::VECTOR_UDP;
+  add_packets(normal_.packets, wire::VECTOR_UDP, 100, 3);
+  (*normal_.ceilings_pps)[wire::VECTOR_UDP] = 220;
+  add_flood(wire::VECTOR_UDP, 4000);
+  const TrafficGroup group = get_groups().front();
+  ASSERT_TRUE(group.is_signature);
+  EXPECT_TRUE(group.needs_link_evidence && group.accepts_rise);
+}
+
+TEST_F(LabelsTest, ReflectionOnAHostWithoutAProfileGetsItsPort) {
+  filter_.vector = wire::VECTOR_UDP;
+  normal_.ceilings_pps->fill(7100);
+  normal_.unseen_pps = 150;
+  add_packets(samples_, wire::VECTOR_UDP, 100, 25);
+  add_flood(wire::VECTOR_UDP, 15'000, [](PacketSpec& spec) { spec.source_port = 123; });
+  const std::vector<TrafficGroup> groups = get_groups();
+  ASSERT_EQ(groups.size(), 2);
+  EXPECT_EQ(groups[0].filter.source_port, 123);
+  EXPECT_TRUE(groups[0].is_signature && groups[0].has_normal_packets);
+  EXPECT_EQ(groups[0].normal_pps, 150);
+  EXPECT_FALSE(groups[1].is_signature);
+}
+
 TEST_F(LabelsTest, LengthOfASynWithDataAllowsForAnInsertedMssOption) {
   add_clients(wire::VECTOR_TCP_SYN, 100);
   add_flood(wire::VECTOR_TCP_SYN, 2000, [](PacketSpec& spec) { spec.payload_size = 100; });

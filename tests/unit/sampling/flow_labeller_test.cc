@@ -23,8 +23,9 @@ class FlowLabellerTest : public testing::Test, public ProbeClient {
     if (!roles_.contains(link.value)) return on_done(make_error(ErrorCode::kTimeout, "no answer"));
     const auto [direction, role] = roles_.at(link.value);
     wire::SampleResponse response;
+    const FlowMatch match{.role = role, .is_forgotten = full_links_.contains(link.value)};
     *response.add_flow_matches() = encode_flow_matches(
-        direction, std::vector<FlowMatch>(request.flow_lookup().samples().ages_ms_size(), {role}));
+        direction, std::vector(request.flow_lookup().samples().ages_ms_size(), match));
     on_done(response);
   }
 
@@ -58,6 +59,7 @@ class FlowLabellerTest : public testing::Test, public ProbeClient {
       {.id = {"transit"}, .probe = Endpoint{}},
       {.id = {"peer"}, .probe = Endpoint{}}};
   std::map<std::string, std::pair<Direction, wire::FlowRole>> roles_;
+  std::set<std::string> full_links_;
   size_t request_count_ = 0;
   WeightedSamples samples_{.has_quotes = true};
   FlowLabeller labeller_{*this};
@@ -104,6 +106,24 @@ TEST_F(FlowLabellerTest, FailedLookupLeavesOnlyTheSyns) {
     EXPECT_TRUE(matches_vector(samples.samples[0].input, wire::VECTOR_TCP_SYN));
   });
   EXPECT_TRUE(is_partial);
+}
+
+TEST_F(FlowLabellerTest, SamplesWhoseProofTheVictimsLinkMayHaveLostAreNotUsed) {
+  roles_ = {{"victim", {wire::DIRECTION_IN, wire::FLOW_ROLE_NONE}},
+            {"peer", {wire::DIRECTION_IN, wire::FLOW_ROLE_NONE}},
+            {"transit", {wire::DIRECTION_OUT, wire::FLOW_ROLE_NONE}}};
+  add_sample(wire::VECTOR_TCP_ACK);
+  add_sample(wire::VECTOR_TCP_SYN, {.handshake = Handshake::kIncomplete});
+  add_sample(wire::VECTOR_TCP_SYN, {}, 81);
+  report_flows({"victim", "peer", "transit"});
+  full_links_ = {"peer", "transit"};
+  EXPECT_THAT(get_labels(),
+              ElementsAre(FlowLabel::kUnknown, FlowLabel::kUnknown, FlowLabel::kFailed));
+  full_links_ = {"victim"};
+  EXPECT_THAT(get_labels(), ElementsAre(FlowLabel::kUnknown, FlowLabel::kUnknown));
+  report_flows({"transit"});
+  full_links_ = {"transit"};
+  EXPECT_THAT(get_labels(), ElementsAre(FlowLabel::kUnknown, FlowLabel::kUnknown));
 }
 
 TEST_F(FlowLabellerTest, OnlySynsToServicesWithoutAHandshakeAreLookedUp) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "packet/packet_builder.h"
 #include "tests/support/simulated_loop.h"
 
 namespace bifrost {
@@ -34,6 +35,8 @@ class VictimMonitorTest : public testing::Test, private ProbeClient {
   TimePoint get_time() const { return loop_.now(); }
 
   LinkId failed_link_;
+  std::function<void(const LinkId&, const wire::SampleRequest&, wire::SampleResponse&)>
+      edit_response_;
   uint64_t inbound_count_ = 0;  // Per interval, on "other".
 
  private:
@@ -48,6 +51,7 @@ class VictimMonitorTest : public testing::Test, private ProbeClient {
       response->mutable_rates()->set_peak_pps(static_cast<double>(inbound_count_));
       response->set_offered_count(inbound_count_);
     }
+    if (edit_response_) edit_response_(link, request, *response);
     if (link == failed_link_) response = make_error(ErrorCode::kUnavailable, "the probe is down");
     loop_.post([response, on_done = std::move(on_done)] { on_done(response); });
   }
@@ -73,6 +77,34 @@ TEST_F(VictimMonitorTest, PollOfActiveLinksStaysCompleteUntilTheirProbeFails) {
   EXPECT_TRUE(is_measurement_complete(0));
   failed_link_ = {"victim"};
   EXPECT_FALSE(is_measurement_complete(0));
+}
+
+TEST_F(VictimMonitorTest, HandshakeIsUnknownIfAnotherLinkMayHaveMissedItsAck) {
+  edit_response_ = [&](const LinkId& link, const wire::SampleRequest& request,
+                       wire::SampleResponse& response) {
+    const bool is_other = link.value == "other";
+    if (request.has_awaited_acks()) {
+      *(is_other ? response.mutable_unknown_acks() : response.mutable_found_acks()) =
+          encode_index_set(is_other ? std::vector<uint32_t>{0, 1} : std::vector<uint32_t>{0});
+      return;
+    }
+    if (request.direction() != wire::DIRECTION_OUT) return;
+    response.set_offered_count(kOutboundCount);
+    if (is_other) return;
+    response.mutable_reference()->set_time_ns(get_time().time_since_epoch().count());
+    std::vector<Sample> syns;
+    for (uint32_t sequence = 1; sequence <= 3; ++sequence) {
+      syns.push_back({build_digest_input({.tcp_sequence = sequence}), get_time() - 2s});
+      response.mutable_handshakes()->add_ack_numbers(sequence);
+    }
+    *response.mutable_handshakes()->mutable_samples() =
+        encode_sample_batch(syns, get_time(), 0s, 0s);
+  };
+  const std::vector<SampleDetail> details = measure_samples().samples.details;
+  ASSERT_EQ(details.size(), 3);
+  EXPECT_EQ(details[0].handshake, Handshake::kComplete);
+  EXPECT_EQ(details[1].handshake, Handshake::kUnknown);
+  EXPECT_EQ(details[2].handshake, Handshake::kIncomplete);
 }
 
 TEST_F(VictimMonitorTest, PollDoesNotCompleteAnIncompleteMeasurement) {
