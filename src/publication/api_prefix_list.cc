@@ -299,7 +299,7 @@ void ApiPrefixList::publish_unconfirmed_list(const Callback& on_done) {
       (published->signing_key || registers_.check_version({published->content.time_us()}));
   const bool has_registers = is_base && has_registers_of(published->content);
   // A request's version can precede the publication's time.
-  const bool replaces_base = std::exchange(has_unpublished_list_, false) && has_registers;
+  const bool replaces_base = has_unpublished_list_ && has_registers;
   std::optional<ApiListUpdate> update =
       is_base && !replaces_base
           ? ApiListUpdate{.chunks = published->chunks, .changes = read_changes()}
@@ -323,14 +323,16 @@ void ApiPrefixList::publish_unconfirmed_list(const Callback& on_done) {
           versions.contains(change.prefix) && versions.at(change.prefix) == change.version;
     }
   }
-  compute_in_background(std::move(update), on_done, [=, this](ApiListUpdate& result) {
-    if (is_base && is_published(result.chunks) && !result.has_new_changes) {
-      set_publication_result({});
-    } else {
-      publish_list(std::move(result.content), std::move(result.chunks));
-    }
-    on_done();
-  });
+  compute_in_background(std::move(update), on_done,
+                        [=, this, count = change_count_](ApiListUpdate& result) {
+                          if (count == change_count_) has_unpublished_list_ = false;
+                          if (is_base && is_published(result.chunks) && !result.has_new_changes) {
+                            set_publication_result({});
+                          } else {
+                            publish_list(std::move(result.content), std::move(result.chunks));
+                          }
+                          on_done();
+                        });
 }
 
 // Calls `on_done` instead without an `update`, or if another publication has arrived. The missing
