@@ -114,6 +114,8 @@ at its time; [docs/](../docs/architecture.md) describes the present. A supersede
 - [roster-and-pki](roster-and-pki.md): The roster, certificates, automatic installation and key rotation.
 - [rtr-client](rtr-client.md): Following RPKI caches without librtr.
 - [published-prefixes](published-prefixes.md): Prefixes that a member signs, and each host validates.
+- [prefix-list-versions](prefix-list-versions.md): A list's version that follows from its content.
+- [key-changes](key-changes.md): Stored signatures and rosters across changes of keys.
 - [certificate-revocation](certificate-revocation.md): Revoking one node's certificate.
 - [reference-shifts](reference-shifts.md): Relays that shift a query's time, and captures with a wrong clock.
 - [trust-between-members](trust-between-members.md): Shared prefixes, and memory for other members' answers.

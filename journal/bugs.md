@@ -357,6 +357,12 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Roster, certificates and onboarding
 
+- [After a key rotation, one lost disk undid confirmed changes](bug-rotation-discards-enforcer-copies.md)
+- [The documented rotation of the node keys cut the member off](bug-rotation-locks-member-out.md)
+- [A roster change or a restore isolated a member for good](bug-roster-ends-its-own-path.md)
+- [A stale or restored replica reverted the prefix list at every member](bug-stale-replica-reverts-prefix-list.md)
+- [A restore lost the audit records of prefix changes](bug-restore-loses-prefix-audit.md)
+- [One replica's smaller view of the prefixes replaced the other's at the probes](bug-replica-view-resets-probes.md)
 - [The second RPKI cache took over only once](bug-second-rpki-cache-used-once.md)
 - [After one interrupted RTR transfer, no later one applied](bug-interrupted-rtr-transfer.md)
 - [An IPv6 prefix length above 128 in RTR aborted the manager](bug-rtr-prefix-length-aborts.md)

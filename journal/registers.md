@@ -29,8 +29,8 @@ repeated until it is confirmed, even with a wrong clock. With versions at proces
 - **Enforcers connect only to managers.** With five enforcers and two managers, an enforcer must read four nodes but reaches two. A
   manager therefore lists the nodes that it has read since the enforcer connected.
 - **Signatures.** Managers sign each register with the member's key, and verify only what an enforcer sends and they lack. A MAC key
-  would be lost with the only manager's disk, which is when the enforcer's copy is needed. An enforcer's copy of a register
-  from before a key's retirement is ignored.
+  would be lost with the only manager's disk, which is when the enforcer's copy is needed. [key-changes](key-changes.md) covers
+  registers from before a key's retirement.
 - **Upgrade.** A connected node of protocol revision 1 is not counted. Counting it would have made every change unconfirmed for the
   whole upgrade. The event log carries changes to it as before.
 
