@@ -1,2 +1,1 @@
-bifrost_add_module(publication bifrost_dataplane bifrost_rpc bifrost_store bifrost_trace
-                   PkgConfig::rtr)
+bifrost_add_module(publication bifrost_dataplane bifrost_rpc bifrost_store bifrost_trace)

@@ -9,6 +9,11 @@ constexpr Duration kApplyTimeout = 10s;
 constexpr Duration kApplyPollInterval = 10ms;
 constexpr Duration kCatchUpPollInterval = 100ms;
 
+RtrEnvironment make_rtr_environment(const PublicationEnvironment& environment) {
+  return {environment.loop, environment.run_in_background,
+          [&loop = environment.loop](const Endpoint& cache) { return connect_tcp(loop, cache); }};
+}
+
 }  // namespace
 
 PublicationService::PublicationService(const PublicationEnvironment& environment, RpkiConfig rpki,
@@ -17,9 +22,10 @@ PublicationService::PublicationService(const PublicationEnvironment& environment
       exchange_(environment.loop, environment.transport, environment.loader.get_holder(),
                 environment.loader.get_signer()),
       store_(environment.loop, exchange_, data_directory / "publications.sqlite"),
-      rtr_(rpki.caches.empty() ? nullptr
-                               : std::make_unique<RtrClient>(environment.loop, std::move(rpki),
-                                                             data_directory / "roas")),
+      rtr_(rpki.caches.empty()
+               ? nullptr
+               : std::make_unique<RtrClient>(make_rtr_environment(environment), std::move(rpki),
+                                             data_directory / "roas")),
       authority_(environment.loop, environment.run_in_background, environment.loader.get_holder(),
                  exchange_, rtr_ ? rtr_->get_roas() : nullptr),
       audit_(environment.loop, environment.log, environment.loader,
@@ -70,7 +76,7 @@ void PublicationService::poll_catch_up(TimePoint deadline, Duration synchronized
 
 Result<> PublicationService::start() {
   set_rpki_failure_gauge(false);
-  if (rtr_) BIFROST_TRY(rtr_->start(std::bind_front(&PrefixAuthority::set_roas, &authority_)));
+  if (rtr_) rtr_->start(std::bind_front(&PrefixAuthority::set_roas, &authority_));
   return bmp_.start_listening();
 }
 

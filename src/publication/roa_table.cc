@@ -1,9 +1,38 @@
 #include "publication/roa_table.h"
 
+#include <algorithm>
+
 #include "publication/prefix_chunk.h"
 #include "roster/prefix_lists.h"
 
 namespace bifrost {
+
+RoaTable apply_roa_changes(RoaTable table, std::vector<RoaChange> changes) {
+  const auto get_key = [](const RoaChange& change) { return std::tie(change.asn, change.roa); };
+  std::ranges::stable_sort(changes, {}, get_key);
+  for (auto change = changes.begin(); change != changes.end();) {
+    const Asn asn = change->asn;
+    std::vector<Roa> changed_roas;
+    std::vector<Roa> roas;
+    for (; change != changes.end() && change->asn == asn; ++change) {
+      if (change + 1 != changes.end() && get_key(change[0]) == get_key(change[1])) continue;
+      changed_roas.push_back(change->roa);
+      if (change->is_announced) roas.push_back(change->roa);
+    }
+    std::ranges::set_difference(table[asn], changed_roas, std::back_inserter(roas));
+    std::ranges::sort(roas);
+    roas.shrink_to_fit();
+    table[asn] = std::move(roas);
+  }
+  std::erase_if(table, [](const auto& entry) { return entry.second.empty(); });
+  return table;
+}
+
+size_t count_roas(const RoaTable& table) {
+  size_t count = 0;
+  for (const auto& [asn, roas] : table) count += roas.size();
+  return count;
+}
 
 wire::StoredRoas encode_roas(const RoaTable& table) {
   wire::StoredRoas message;

@@ -18,6 +18,22 @@ struct Roa {
 
 using RoaTable = std::map<Asn, std::vector<Roa>>;  // Each list is sorted.
 
+struct RoaChange {
+  Asn asn;
+  Roa roa;
+  bool is_announced = true;  // Otherwise it is withdrawn.
+};
+
+// A cache's answer to one query.
+struct RoaTransfer {
+  bool is_whole_table = false;
+  std::vector<RoaChange> changes;
+};
+
+// The last of several changes to one ROA applies. The result has no empty list.
+RoaTable apply_roa_changes(RoaTable table, std::vector<RoaChange> changes);
+size_t count_roas(const RoaTable& table);
+
 wire::StoredRoas encode_roas(const RoaTable& table);
 Result<RoaTable> decode_roas(const wire::StoredRoas& message);
 

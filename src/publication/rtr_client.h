@@ -1,12 +1,12 @@
-// Follows an RPKI cache over RTR (RFC 8210) with librtr, which runs a thread per cache. The data is
-// also stored, and stays valid for `expiry` after the last synchronization, across restarts.
+// Follows every RPKI cache, and uses the first one that has data. That data is also stored, and
+// stays valid for `expiry` after the last synchronization, across restarts.
 #pragma once
 
+#include <deque>
 #include <filesystem>
 #include <optional>
 
-#include "common/event_loop.h"
-#include "publication/roa_table.h"
+#include "publication/rtr_connection.h"
 
 namespace bifrost {
 
@@ -28,26 +28,24 @@ class RtrClient {
   // Receives null when the data has expired.
   using RoaHandler = std::function<void(std::shared_ptr<const RoaTable> roas)>;
 
-  // Reads the data that is stored in `path`. Destroy the client after `loop` has stopped.
-  RtrClient(EventLoop& loop, RpkiConfig config, std::filesystem::path path);
-  ~RtrClient();
+  // Reads the data that is stored in `path`.
+  RtrClient(RtrEnvironment environment, RpkiConfig config, std::filesystem::path path);
 
   // `on_change` runs on the loop.
-  Result<> start(RoaHandler on_change);
+  void start(RoaHandler on_change);
   const std::shared_ptr<const RoaTable>& get_roas() const { return roas_; }
   const RpkiStatus& get_status() const { return status_; }
 
  private:
-  struct Sessions;
-
   Result<> restore_roas();
   void set_roas(std::shared_ptr<const RoaTable> roas);
   void set_sync_time(WallTime time);
-  void handle_sync(const Endpoint& cache, std::shared_ptr<const RoaTable> roas);
-  void handle_failure(const Endpoint& cache);
+  void select_cache();
+  void report_failures();
   void store_roas();
 
-  EventLoop& loop_;
+  const RtrEnvironment environment_;
+  EventLoop& loop_ = environment_.loop;
   const RpkiConfig config_;
   const std::filesystem::path path_;
   RoaHandler on_change_;
@@ -56,7 +54,7 @@ class RtrClient {
   WallTime stored_sync_time_;
   bool has_warned_ = false;
   Timer expiry_timer_;
-  std::unique_ptr<Sessions> sessions_;
+  std::deque<RtrConnection> connections_;  // Indexed like the caches.
 };
 
 }  // namespace bifrost
