@@ -88,6 +88,15 @@ void send_abuse_report(Manager& manager, const wire::LeaseStatus& subject,
       });
 }
 
+void send_abuse_report(Manager& manager, const wire::LeaseStatus& subject, bool is_json,
+                       const ApiReply& reply) {
+  find_merged_incident_ids(manager.get_log(), subject.incident_id(), Asn{subject.requester_asn()},
+                           [=, &manager](const Result<std::set<std::string>>& ids) {
+                             if (!ids) return reply.send_error(ids.error());
+                             send_abuse_report(manager, subject, *ids, is_json, reply);
+                           });
+}
+
 // The audit log outlasts the list of ended leases, so the lease is searched there.
 void send_abuse_report(Manager& manager, const std::string& id, bool is_json, const ApiReply& reply,
                        bool has_flushed) {
@@ -107,6 +116,11 @@ void send_abuse_report(Manager& manager, const std::string& id, bool is_json, co
             send_abuse_report(manager, id, is_json, reply, true);
           });
         }
+        if (events->empty()) {  // The record of another replica may be on its way.
+          const std::vector<wire::LeaseStatus> leases = manager.get_orders().list_leases();
+          const auto lease = std::ranges::find(leases, id, &wire::LeaseStatus::lease_id);
+          if (lease != leases.end()) return send_abuse_report(manager, *lease, is_json, reply);
+        }
         if (events->empty() && manager.get_log().get_state() != HistoryState::kCurrent) {
           return reply.send_error(
               {ErrorCode::kUnavailable,
@@ -117,13 +131,7 @@ void send_abuse_report(Manager& manager, const std::string& id, bool is_json, co
         if (events->empty()) {
           return reply.send_error({ErrorCode::kNotFound, "there is no lease " + quote_text(id)});
         }
-        const wire::LeaseStatus subject = *find_lease(events->front());
-        find_merged_incident_ids(manager.get_log(), subject.incident_id(),
-                                 Asn{subject.requester_asn()},
-                                 [=, &manager](const Result<std::set<std::string>>& ids) {
-                                   if (!ids) return reply.send_error(ids.error());
-                                   send_abuse_report(manager, subject, *ids, is_json, reply);
-                                 });
+        send_abuse_report(manager, *find_lease(events->front()), is_json, reply);
       });
 }
 

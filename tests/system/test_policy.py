@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -159,7 +160,28 @@ def test_report_and_audit_cover_every_target_of_an_incident(start_lab):
 
     for destination in targets:
         wait_until(lambda: list_destinations(leases[destination]) == [targets] * 2)
+    # The other replica may have written the audit record, which then arrives later.
+    wait_until(lambda: all(list_destinations(leases["198.18.1.1/32"])))
     assert list_destinations(leases["198.18.1.1/32"]) == [["198.18.1.1/32"]] * 2
+
+
+def test_each_replica_has_the_report_of_every_lease_that_it_lists(start_lab):
+    hosts = [f"198.18.{index % 4}.{index + 1}" for index in range(12)]
+    lab = start_lab(make_chain(flows=[make_flood(id=host, destination=host) for host in hosts]))
+    victim = lab.get_manager(VICTIM_ASN)
+    lab.sleep_until(3)
+    for index, host in enumerate(hosts):
+        replica = lab.get_manager(VICTIM_ASN + 1, index % 2)
+        victim.request("POST", "/v1/incidents", {"destination": host, "vector": "tcp_syn"})
+        # wait_until() pauses for as long as the audit record takes to arrive.
+        deadline = time.monotonic() + 60
+        leases = []
+        while not leases:
+            assert time.monotonic() < deadline, f"no lease for {host}"
+            listed = replica.get("/v1/leases")["leases"]
+            leases = [each for each in listed if each["destination"] == f"{host}/32"]
+        report = replica.get(f"/v1/leases/{leases[0]['id']}/report?format=json")
+        assert leases[0]["id"] in [each["id"] for each in report["leases"]]
 
 
 def test_bit_rate_pin_after_a_lift_keeps_one_drop_total(start_lab):
