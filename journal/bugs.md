@@ -338,6 +338,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Audit log, reports and drop totals
 
+- [A lease that a replica listed had no report there](bug-listed-lease-without-report.md)
 - [The abuse report lost its drop count](bug-abuse-report-loses-drops.md)
 - [The abuse report omitted an incident's other targets](bug-abuse-report-omits-targets.md)
 - [The audit log lacked an approved rule and its rate changes](bug-approved-rule-not-audited.md)
@@ -390,6 +391,10 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Hostile input and resource limits
 
+- [A starting replica obeyed a session that was signed out](bug-starting-replica-accepts-ended-session.md)
+- [`sign-out` ended no session if the name's case differed](bug-sign-out-name-case.md)
+- [A prefix that was added to a token showed its previous holder's incidents](bug-added-prefix-shows-previous-holder.md)
+- [A manager's failed reload applied the tokens](bug-failed-reload-applies-tokens.md)
 - [Abandoned reads exclude every client](bug-abandoned-reads-exclude-clients.md)
 - [One member's closes evicted another's](bug-closes-evict-other-members.md)
 - [One requester's decisions evicted another's revocation](bug-decisions-evict-other-members.md)

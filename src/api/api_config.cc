@@ -14,7 +14,7 @@ TokenRole read_role(const TomlTable& table) {
 }
 
 // Returns null unless `table` has `prefixes`, or a claim supplies other ones.
-std::shared_ptr<const AccessScope> read_scope(const TomlTable& table,
+std::shared_ptr<const AccessScope> read_scope(const TomlTable& table, std::string holder,
                                               bool has_other_prefixes = false) {
   if (!table.contains("prefixes") && !has_other_prefixes) return nullptr;
   AccessScope scope{table.get_list("prefixes", parse_prefix)};
@@ -24,13 +24,16 @@ std::shared_ptr<const AccessScope> read_scope(const TomlTable& table,
       table.get_integer("max_targets", 1, kMaxScopedTargetCount, scope.max_target_count);
   scope.history_start_time =
       table.get_optional("history_since", parse_absolute_time).value_or(WallTime());
+  if (!scope.prefixes.empty())
+    scope.grants = {{std::move(holder), scope.prefixes, scope.history_start_time}};
   return make_scope(std::move(scope));
 }
 
 std::vector<TokenConfig> read_tokens(const TomlTable& api) {
   std::vector<TokenConfig> tokens;
   for (const TomlTable& table : api.get_tables("tokens")) {
-    TokenConfig token{{table.get_name("name"), read_role(table), read_scope(table)},
+    const std::string name = table.get_name("name");
+    TokenConfig token{{name, read_role(table), read_scope(table, "token/" + name)},
                       table.get_path("file")};
     // The name is the actor of the token's changes, which must differ from the manager's own.
     if (token.name == kSystemActor) token.name = "token:" + token.name;
@@ -43,14 +46,20 @@ std::vector<TokenConfig> read_tokens(const TomlTable& api) {
   return tokens;
 }
 
-OidcGrant read_grant(const TomlTable& table) {
+OidcGrant read_grant(const TomlTable& table, std::span<const OidcGrant> earlier_grants) {
   const bool has_prefixes_claim = table.contains("prefixes_claim");
   if (has_prefixes_claim && table.get_string("prefixes_claim").empty())
     table.reject_value("prefixes_claim", "expected the name of a claim");
-  return {.claim = table.get_string("claim", "groups"),
-          .value = table.get_string("value"),
+  const std::string claim = table.get_string("claim", "groups");
+  const std::string value = table.get_string("value");
+  const auto index = std::ranges::count_if(earlier_grants, [&](const OidcGrant& grant) {
+    return grant.claim == claim && grant.value == value;
+  });
+  return {.claim = claim,
+          .value = value,
           .role = read_role(table),
-          .scope = read_scope(table, has_prefixes_claim),
+          .scope = read_scope(table, fmt::format("grant/{}/{}={}", index, claim, value),
+                              has_prefixes_claim),
           .prefixes_claim = has_prefixes_claim ? table.get_string("prefixes_claim") : ""};
 }
 
@@ -70,7 +79,7 @@ OidcConfig read_oidc_config(const TomlTable& table) {
   config.session_lifetime =
       1s * table.get_integer("session_lifetime_s", 1, 7 * 24h / 1s, config.session_lifetime / 1s);
   for (const TomlTable& grant : table.get_tables("grants"))
-    config.grants.push_back(read_grant(grant));
+    config.grants.push_back(read_grant(grant, config.grants));
   if (config.grants.empty())
     table.reject_value("grants", "at least one [[api.oidc.grants]] table is required");
   return config;

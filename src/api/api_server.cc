@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "api/authenticator.h"
+#include "api/prefix_tenure.h"
 #include "api/route_dispatch.h"
 #include "api/route_state.h"
 #include "api/scope_limiter.h"
@@ -32,6 +33,7 @@ class ThreadedApiServer final : public ApiServer {
         signer_(signer),
         local_asn_(manager.get_transport().get_local_node().asn),
         roster_(roster.get()),
+        tenure_recorder_(loop, manager.get_registers()),
         queue_(loop, manager.get_log(), manager.get_registers()) {
     roster.subscribe([this, &roster] {
       http_loop_->post([this, current = roster.get()] { roster_ = current; });
@@ -60,6 +62,7 @@ class ThreadedApiServer final : public ApiServer {
                                       std::bind_front(&ThreadedApiServer::check_headers, this)));
     spdlog::info("serving the API and console at {}://{}/", config.tls ? "https" : "http",
                  http_server_->get_endpoint());
+    tenure_recorder_.record_config(config);
     thread_ = std::thread([this] { http_loop_->run(); });
     return {};
   }
@@ -79,7 +82,9 @@ class ThreadedApiServer final : public ApiServer {
     });
     std::future<Result<>> result = task.get_future();
     http_loop_->post([task = std::make_shared<decltype(task)>(std::move(task))] { (*task)(); });
-    return result.get();
+    BIFROST_TRY(result.get());
+    tenure_recorder_.record_config(config);
+    return {};
   }
 
  private:
@@ -193,7 +198,8 @@ class ThreadedApiServer final : public ApiServer {
   std::map<uint64_t, PendingRequest> pending_requests_;
   uint64_t next_request_id_ = 0;
 
-  RouteState route_state_;  // Used only on the manager's loop.
+  RouteState route_state_;                // Used only on the manager's loop.
+  PrefixTenureRecorder tenure_recorder_;  // Likewise.
   CallQueue queue_;
   std::thread thread_;
 };

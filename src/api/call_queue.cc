@@ -43,14 +43,18 @@ void CallQueue::run_or_defer_call(QueuedCall call) {
     return call.run(
         make_error(ErrorCode::kBusy, "the client closed its connection while the request waited"));
   }
-  if (log_.get_state() == HistoryState::kCurrent) return start_call(std::move(call));
   const TimePoint now = loop_.now();
+  const bool awaits_registers = call.awaits_registers && !registers_.is_caught_up() &&
+                                now - call.queued_at < kReconnectionTimeout;
+  if (!awaits_registers && log_.get_state() == HistoryState::kCurrent)
+    return start_call(std::move(call));
   if (!call.reconnection_deadline) {
     const bool is_delayed = now - call.arrival_time.value_or(now) > kMaxClockSkew;
     call.reconnection_deadline = is_delayed ? now + kReconnectionTimeout : now;
   }
   const bool has_timed_out = now >= *call.reconnection_deadline;
-  if (has_timed_out && (!call.needs_history || log_.get_state() != HistoryState::kCatchingUp))
+  if (!awaits_registers && has_timed_out &&
+      (!call.needs_history || log_.get_state() != HistoryState::kCatchingUp))
     return start_call(std::move(call));
   if (deferred_calls_.size() >= kMaxCallCount ||
       (has_timed_out && now - call.queued_at > kMaxHistoryDelay)) {

@@ -19,8 +19,9 @@ struct QueuedCall {
   // Runs exactly once: on the loop with no error, or on any thread with the reason for a refusal.
   std::function<void(Result<> admission)> run;
   bool is_bulk = false;
-  bool needs_history = false;    // Waits for the catch-up, and then for a quorum read.
-  std::stop_token cancellation;  // Makes the queue refuse the call unless it has started.
+  bool needs_history = false;     // Waits for the catch-up, and then for a quorum read.
+  bool awaits_registers = false;  // Waits up to kReconnectionTimeout for their catch-up.
+  std::stop_token cancellation;   // Makes the queue refuse the call unless it has started.
   // Of a change that must not replace those which other replicas have made since.
   std::optional<TimePoint> arrival_time;
   TimePoint queued_at;                             // Set by the queue.

@@ -96,6 +96,7 @@ Result<Principal> apply_grants(const OidcIdentity& identity, const std::vector<O
     if (prefixes.empty()) continue;
     role = role.value_or(grant.role);
     scope.prefixes.insert(scope.prefixes.end(), prefixes.begin(), prefixes.end());
+    std::ranges::copy(grant.scope->grants, std::back_inserter(scope.grants));
     scope.history_start_time = std::max(scope.history_start_time, grant.scope->history_start_time);
     scope.max_target_count = std::max(scope.max_target_count, grant.scope->max_target_count);
   }

@@ -1,6 +1,7 @@
 #include "api/route_dispatch.h"
 
 #include "api/authenticator.h"
+#include "api/prefix_tenure.h"
 #include "api/session_token.h"
 #include "api/versions.h"
 #include "api/visible_incident.h"
@@ -41,11 +42,26 @@ Result<> run_handler(Manager& manager, const Route& route, ApiCall& call) {
     call.reply.send([] { return make_unauthorized_response("the session has been signed out"); });
     return {};
   }
-  if (call.token.scope && route.scoped_access == ScopedAccess::kIncident)
-    BIFROST_TRY(find_visible_root(manager, call.token, call.id));
+  if (call.token.scope) {
+    call.token.scope = add_prefix_start_times(manager.get_registers(), *call.token.scope,
+                                              manager.get_loop().wall_now());
+    if (route.scoped_access == ScopedAccess::kIncident)
+      BIFROST_TRY(find_visible_root(manager, call.token, call.id));
+  }
   if (route.method == "GET" && route.access != Access::kPublic)
     call.reply = add_entity_tag(call.reply, manager.get_registers().create_version());
   return route.handle(manager, call);
+}
+
+// The local registers may lack a sign-out that the other nodes have confirmed.
+void read_sign_outs(RegisterReplica& registers, std::function<void(Result<>)> on_done) {
+  if (registers.is_in_every_quorum()) return on_done({});
+  registers.refresh([on_done = std::move(on_done)](bool has_quorum) {
+    if (has_quorum) return on_done({});
+    on_done(make_error(ErrorCode::kUnavailable,
+                       "this manager reaches too few of its member's nodes to know whether the "
+                       "session has ended; use another manager or a static token"));
+  });
 }
 
 }  // namespace
@@ -55,13 +71,21 @@ QueuedCall make_queued_call(Manager& manager, const Route& route, ApiCall call) 
   // The member's own calls precede its customers' reads.
   const bool is_bulk = route.is_bulk || (call.token.scope && route.method == "GET");
   if (call.token.scope) call.reply = conceal_error_details(call.reply);
-  auto run = [&manager, &route, call = std::move(call)](Result<> result) mutable {
+  const bool is_session = call.token.session_start_time_us.has_value();
+  std::function<void(Result<>)> run = [&manager, &route,
+                                       call = std::move(call)](Result<> result) mutable {
     if (result) result = run_handler(manager, route, call);
     if (!result) call.reply.send_error(result.error());
   };
+  if (is_session) {
+    run = [&manager, run = std::move(run)](const Result<>& admission) {
+      admission ? read_sign_outs(manager.get_registers(), run) : run(admission);
+    };
+  }
   return {.run = std::move(run),
           .is_bulk = is_bulk,
           .needs_history = route.needs_history,
+          .awaits_registers = is_session,
           .arrival_time = arrival_time};
 }
 

@@ -90,8 +90,10 @@ Result<> sign_in(Manager& manager, const ApiCall& call) {
 Result<> end_sessions(Manager& manager, const ApiCall& call, const std::string& name) {
   RegisterStore& registers = manager.get_registers();
   BIFROST_ASSIGN(const auto version, read_request_version(registers, manager.get_loop(), call));
+  std::vector<RegisterWrite> writes;
+  for (const std::string& key : list_sign_out_keys(name)) writes.push_back({key, ""});
   return registers.write(
-      version.value_or(registers.create_version()), {{get_sign_out_key(name), ""}},
+      version.value_or(registers.create_version()), std::move(writes),
       [reply = call.reply, name](const Result<WriteOutcome>& outcome) {
         if (!outcome) return reply.send_error(outcome.error());
         if (outcome->is_confirmed()) return reply.send_json({{"signed_out", name}});

@@ -1,6 +1,9 @@
 #include "api/session_token.h"
 
+#include <algorithm>
+
 #include "api/jwt.h"
+#include "common/text.h"
 
 namespace bifrost {
 
@@ -35,14 +38,16 @@ Result<Session> verify_session(std::string_view token, const Member& member) {
                  from_unix_ms(content.at("expiry_unix_ms"))};
 }
 
-std::string get_sign_out_key(const std::string& name) {
-  return "sign-out/" + name;
+std::set<std::string> list_sign_out_keys(const std::string& name) {
+  return {"sign-out/" + normalize_text(name), "sign-out/" + name};
 }
 
 bool has_signed_out(const RegisterStore& registers, const Principal& token) {
   if (!token.session_start_time_us) return false;
-  const wire::Register* sign_out = registers.find_register(get_sign_out_key(token.name));
-  return sign_out != nullptr && sign_out->time_us() >= *token.session_start_time_us;
+  return std::ranges::any_of(list_sign_out_keys(token.name), [&](const std::string& key) {
+    const wire::Register* sign_out = registers.find_register(key);
+    return sign_out != nullptr && sign_out->time_us() >= *token.session_start_time_us;
+  });
 }
 
 }  // namespace bifrost

@@ -23,8 +23,9 @@ Result<std::string> sign_session(const Session& session, const Signer& signer);
 // Checks only the signature, which must be by a key of `member`.
 Result<Session> verify_session(std::string_view token, const Member& member);
 
-// The register whose version ends the earlier sessions of the person `name`.
-std::string get_sign_out_key(const std::string& name);
+// The registers whose versions end the earlier sessions of the person `name`: one for every
+// spelling that the audit log's filter accepts, and one for this spelling, which 923a3717 reads.
+std::set<std::string> list_sign_out_keys(const std::string& name);
 bool has_signed_out(const RegisterStore& registers, const Principal& token);
 
 }  // namespace bifrost

@@ -112,17 +112,18 @@ Result<> run_manager(const std::filesystem::path& config_path) {
   }
   set_silent_exporter_gauge(0);
   std::optional<FlowListener> flows;
-  const auto apply_flow_settings = [&](const ManagerConfig& settings) -> Result<> {
+  // Until the collector has its settings, it accepts no exporter.
+  const auto open_flow_ports = [&](const ManagerConfig& settings) -> Result<> {
     if (!flows && !settings.flows.listen.empty()) {
       BIFROST_ASSIGN(auto file_system, open_file_system(data_directory / "flow_rates"));
       flows.emplace(loop, manager.start_flow_collector({}, settings.detector, file_system));
     }
     for (const Endpoint& endpoint : settings.flows.listen)
       BIFROST_TRY(flows->start_listening(endpoint));
-    if (flows) flows->get_collector().set_config(settings.flows);
     return {};
   };
-  BIFROST_TRY(apply_flow_settings(config));
+  BIFROST_TRY(open_flow_ports(config));
+  if (flows) flows->get_collector().set_config(config.flows);
   ManagerMetrics metrics(manager);
 
   runtime->add_health_check([&]() -> Result<> {
@@ -136,8 +137,10 @@ Result<> run_manager(const std::filesystem::path& config_path) {
   });
   runtime->add_settings_reloader("[api], [policy], [[prefixes]] and [[links]]", [&]() -> Result<> {
     BIFROST_ASSIGN(const ManagerConfig reloaded, read_manager_config(config_path));
+    BIFROST_TRY(open_flow_ports(reloaded));
     BIFROST_TRY(api->reload(reloaded.api));
-    BIFROST_TRY(apply_flow_settings(reloaded));
+    // Nothing fails from here on.
+    if (flows) flows->get_collector().set_config(reloaded.flows);
     apply_settings(reloaded, manager);
     settings_auditor.record_reload(reloaded.node);
     replace_link_nodes(reloaded.own_nodes, own_nodes);

@@ -42,14 +42,17 @@ std::vector<const IncidentRecord*> list_roots(const IncidentCatalog& catalog,
                                               const IncidentRecord& primary,
                                               const AccessScope* scope) {
   if (scope == nullptr) return {&primary};
-  if (!scope->overlaps(primary.filter.destination) ||
-      (primary.closure && primary.closure->value.time < scope->history_start_time)) {
-    return {};
-  }
-  if (scope->contains(primary.filter.destination)) return {&primary};
+  if (!scope->overlaps(primary.filter.destination)) return {};
+  const auto is_visible = [&](const IncidentRecord& record) {
+    const Prefix& destination = record.filter.destination;
+    return scope->contains(destination) &&
+           (!primary.closure ||
+            primary.closure->value.time >= scope->get_history_start(destination));
+  };
+  if (is_visible(primary)) return {&primary};
   std::vector<const IncidentRecord*> records = catalog.get_records(primary);
   std::erase_if(records, [&](const IncidentRecord* record) {
-    return record->sole_member || !scope->contains(record->filter.destination);
+    return record->sole_member || !is_visible(*record);
   });
   // A filter sorts before those that it covers.
   std::ranges::sort(records, {}, [](const IncidentRecord* record) {

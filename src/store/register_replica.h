@@ -42,6 +42,8 @@ class RegisterReplica final : public RegisterStore {
   // For a manager: names the member's managers and enforcers. Call before start() and on each
   // change. The local node counts toward quorums only if it is one of them.
   void set_members(std::set<NodeId> members);
+  // True if each confirmed write needs this node's copy, so that it has them all without a read.
+  bool is_in_every_quorum() const { return is_caught_up_ && members_.size() <= 2; }
   // Passes the stored registers to the subscribers. Call once, after every subscribe() and before
   // the first write().
   Result<> start();

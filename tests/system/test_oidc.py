@@ -65,6 +65,28 @@ def get_session(manager: Manager, token: str) -> Any:
     return manager.request("GET", "/v1/session", token=token)
 
 
+def test_sign_out_in_any_case_holds_at_a_replica_that_missed_it(start_lab, provider):
+    lab = start_lab(make_chain())
+    first, second = managers = [lab.get_manager(VICTIM_ASN, index) for index in range(2)]
+    enable_sign_in(managers, provider, is_confidential=False)
+    alice = sign_in(first, provider, "alice")
+    wait_until(lambda: all(manager.get("/v1/status")["has_quorum"] for manager in managers))
+    assert get_session(second, alice).status == 200
+    second.kill()
+    run_cli(first, "sign-out", "oidc:Alice@Example.NET")
+    assert get_session(first, alice).status == 401
+
+    others = first, lab.get_enforcer(VICTIM_ASN)
+    for node in others:
+        node.kill()
+    second.restart()
+    response = wait_until(lambda: get_session(second, alice))
+    assert_error(response, 503, "unavailable", "whether the session has ended")
+    for node in others:
+        node.restart()
+    assert wait_until(lambda: {get_session(second, alice).status} - {503}) == {401}
+
+
 @pytest.mark.sanitizer
 def test_tokens_work_at_each_replica_across_rotation_and_an_outage(
     start_lab: Any, provider: OidcProvider

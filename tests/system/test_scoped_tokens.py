@@ -2,7 +2,9 @@
 
 import json
 import os
+import shutil
 import signal
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -57,6 +59,46 @@ def assert_hidden(manager: Manager, token: str, incident_id: str) -> None:
         )
         assert hidden.status >= 403, path
         assert hidden.text.replace(incident_id, "0" * 16) == unknown.text
+
+
+def test_prefix_that_moves_to_a_token_hides_its_previous_holders_incidents(start_lab):
+    lab = start_lab(make_chain())
+    first, second = managers = [lab.get_manager(VICTIM_ASN, index) for index in range(2)]
+    wait_until(lambda: all(manager.get("/v1/status")["has_quorum"] for manager in managers))
+    red = add_scoped_token(managers, "red", [RED_PREFIX])
+    own_id, other_id = (submit_alert(first, None, each).body["id"] for each in (VICTIM, BLUE_VICTIM))
+    for incident_id in own_id, other_id:
+        assert first.request("DELETE", f"/v1/incidents/{incident_id}").status == 200
+    config_file = Path(second.config_file)
+    prefixes = f'"{RED_PREFIX}", "{BLUE_PREFIX}"'
+    config_file.write_text(config_file.read_text().replace(f'"{RED_PREFIX}"', prefixes))
+    second.kill()
+    shutil.rmtree(second.data_directory)
+    second.restart()
+    second.wait_until_ready()
+
+    def list_ids():
+        body = second.request("GET", "/v1/incidents", token=red).body
+        return [incident["id"] for incident in body.get("incidents", [])]
+
+    assert wait_until(list_ids) == [own_id]
+    assert_hidden(second, red, other_id)
+
+
+def test_failed_reload_applies_no_token(start_lab):
+    manager = start_lab(make_chain()).get_manager(VICTIM_ASN)
+    config_file = Path(manager.config_file)
+    config_file.with_name("new.token").write_text("new-0123456789abcdef")
+    entry = '{name = "new", role = "operator", file = "new.token"}'
+    link = '{id = "sampled", kind = "external", exporter = "127.0.0.2", ifindex = 1}'
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as collector:
+        collector.bind(("127.0.0.1", 0))
+        text = config_file.read_text().replace("tokens = [", f"tokens = [{entry}, ")
+        text = text.replace("links = [", f"links = [{link}, ", 1)
+        config_file.write_text(f'flows.listen = ["127.0.0.1:{collector.getsockname()[1]}"]\n{text}')
+        os.kill(manager.pid, signal.SIGHUP)
+        wait_until(lambda: "in use" in str(manager.get("/v1/status")["warnings"]), 10)
+    assert manager.request("GET", "/v1/session", token="new-0123456789abcdef").status == 401
 
 
 @pytest.mark.sanitizer
