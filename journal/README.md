@@ -87,6 +87,7 @@ at its time; [docs/](../docs/architecture.md) describes the present. A supersede
 - [probe-throughput](probe-throughput.md): 45 Mpps through a real probe.
 - [rate-table](rate-table.md): Rates for a filter that nobody has asked about. *Partly superseded.*
 - [sample-ring](sample-ring.md): Sampling before the alert. *Partly superseded.*
+- [busy-links](busy-links.md): Tables and budgets at 2 Mpps.
 - [flood-detector](flood-detector.md): The detector's defaults.
 - [input-stalls](input-stalls.md): Telling a late reader from lost input.
 - [capture-fidelity](capture-fidelity.md): Captures that differ from the wire. *Partly superseded.*

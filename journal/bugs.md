@@ -52,6 +52,10 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## The detector, ceilings and profiles
 
+- [A busy link raised every host's ceiling](bug-busy-link-inflates-ceilings.md)
+- [An evicted host counted as silent, and got no signature](bug-evicted-host-is-silent.md)
+- [A SYN flood on one host alerted its busy /16](bug-host-flood-alerts-busy-prefix.md)
+- [Ordinary traffic left a flooded host 96 samples a second](bug-neighbors-starve-samples.md)
 - [A ceiling missed a rise in the probe's fifth second](bug-ceiling-misses-fifth-second.md)
 - [Clients of an open port hid a SYN flood from the detector](bug-clients-hide-unanswered-syns.md)
 - [Floods on two hosts made the detector report their whole prefix](bug-detector-reports-whole-prefix.md)
@@ -72,6 +76,8 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Handshakes, replies and the victim's own flows
 
+- [Other hosts' connections displaced the proof of a download](bug-full-flow-table-limits-downloads.md)
+- [Other hosts' clients set the ACK timeout](bug-neighbors-set-ack-timeout.md)
 - [Fast Open clients and health checks counted as failed handshakes](bug-acceptable-acks-ignored.md)
 - [Bursts of input shortened the measured ACK delay](bug-ack-delay-underestimated.md)
 - [The ACKs of clients that had just moved to a link were limited](bug-acks-of-rerouted-clients.md)
