@@ -131,7 +131,7 @@ std::vector<wire::IncidentNote> list_visible_notes(const IncidentCatalog& catalo
                                                    const Principal& token) {
   std::vector<wire::IncidentNote> notes;
   for (const IncidentRecord* record : list_root_records(catalog, root)) {
-    for (const auto& [id, note] : record->notes) {
+    for (const wire::IncidentNote& note : record->list_notes()) {
       // An earlier note may be that of the prefix's previous holder.
       if (!token.scope ||
           (note.is_public() && from_unix_ms(note.unix_ms()) >= token.scope->history_start_time))

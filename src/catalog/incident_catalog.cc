@@ -54,6 +54,26 @@ void add_final_state(Versioned<FindingsSnapshot> state, IncidentRecord& primary)
 
 }  // namespace
 
+bool is_repeated_note(const wire::IncidentNote& first, const wire::IncidentNote& second) {
+  constexpr Duration kRepeatedNoteInterval = 60s;
+  return first.id() == second.id() ||
+         (first.actor() == second.actor() && first.text() == second.text() &&
+          first.is_public() == second.is_public() &&
+          std::abs(first.unix_ms() - second.unix_ms()) < to_milliseconds(kRepeatedNoteInterval));
+}
+
+std::vector<wire::IncidentNote> IncidentRecord::list_notes() const {
+  std::vector<wire::IncidentNote> sorted;
+  for (const wire::IncidentNote& note : notes | std::views::values) sorted.push_back(note);
+  std::ranges::stable_sort(sorted, {}, &wire::IncidentNote::unix_ms);
+  std::vector<wire::IncidentNote> distinct;
+  for (wire::IncidentNote& note : sorted) {
+    if (std::ranges::none_of(distinct, std::bind_front(is_repeated_note, std::cref(note))))
+      distinct.push_back(std::move(note));
+  }
+  return distinct;
+}
+
 uint64_t IncidentRecord::get_opening_time_us() const {
   return get_later_time_us(alert->version, opened_at);
 }
@@ -99,7 +119,7 @@ const IncidentRecord* IncidentCatalog::apply_incident_register(const wire::Regis
   if (value.has_close()) apply_close(value.close(), version, record);
   if (value.covers_all_vectors()) record.widening_version = version;
   if (value.is_closed_again()) record.repeated_close_time_us = version.time_us;
-  record.is_refused |= value.is_refused();
+  if (value.has_is_refused()) record.is_refused = value.is_refused();
   record.leaves_aggregates |= value.leaves_aggregates();
   record.is_retired |= value.has_retired();
   if (const uint32_t asn = value.retired().refusing_asn()) record.refusing_members.insert({asn});
@@ -177,7 +197,11 @@ void IncidentCatalog::apply_close(const wire::IncidentRegister::Close& close, Ve
   const auto close_record = [&](IncidentRecord& record, Closure closure) {
     open_ids_.erase({record.filter.destination, record.id});
     mark_changed(record);
-    if (record.closure && record.closure->version <= version) return;
+    // Two copies of one close have the same version, and the register keeps the one applied last.
+    if (record.closure && std::tie(record.closure->version, record.closure->value.primary_id) <
+                              std::tie(version, closure.primary_id)) {
+      return;
+    }
     if (record.closure) closings_.erase({record.closure->version, record.id});
     record.closure = {version, std::move(closure)};
     if (&record == &primary) closings_[{version, record.id}] = &record;

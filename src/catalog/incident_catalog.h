@@ -70,7 +70,7 @@ struct IncidentRecord {
   WallTime opened_at;
   WallTime repeated_at;           // Of the latest alert that joined it.
   uint64_t settings_time_us = 0;  // Earlier settings of its target belong to a closed incident.
-  bool is_refused = false;        // The opening alert was answered with an error.
+  bool is_refused = false;        // Every copy of its alert was answered with an error.
   bool is_aggregate = false;
   // Such an aggregate limits at this member only, and the records under it keep their drivers.
   std::optional<Asn> sole_member;
@@ -105,6 +105,8 @@ struct IncidentRecord {
   std::optional<Versioned<Vector>> legacy_vector;
   std::optional<Versioned<wire::IncidentEvent::Profile>> legacy_profile;
 
+  // Oldest first, without the repeats that other replicas have accepted.
+  std::vector<wire::IncidentNote> list_notes() const;
   // Requires `alert`. A client's version may be much older than its request.
   uint64_t get_opening_time_us() const;
   TargetKey get_target_key() const { return {filter, sole_member}; }
@@ -116,6 +118,9 @@ struct IncidentRecord {
     return (!sole_member || sole_member == other.sole_member) && covers_traffic(other.filter);
   }
 };
+
+// True if one of them is a retry of the other.
+bool is_repeated_note(const wire::IncidentNote& first, const wire::IncidentNote& second);
 
 // True for the changes of which the registers keep only the latest, but a timeline shows each.
 inline bool is_timeline_command(const wire::IncidentEvent& change) {
@@ -233,6 +238,12 @@ class IncidentCatalog {
   // These consider only the commands that were given to `record` itself.
   bool has_own_update(const IncidentRecord& record) const;
   bool has_own_override(const IncidentRecord& record) const;
+  // True if a rate of `pps` at `version` would replace a later one for the destination of `record`,
+  // or another one with that version. An alert may repeat a later rate.
+  bool has_conflicting_rate(const IncidentRecord& record, Version version,
+                            std::optional<double> pps, bool is_from_alert) const;
+  // True if an operator has set a rate or an override of `primary` after `version`.
+  bool has_later_setting(const IncidentRecord& primary, Version version) const;
   // The registers of `kind` that overlap `record` and are in effect.
   TargetTable::Entries list_settings(const IncidentRecord& record, RegisterKind kind) const;
   // True if an override is in effect for a destination that is a proper part of `prefix`.

@@ -43,16 +43,16 @@ void IncidentRetention::delete_identifier(const std::string& id) {
   Version version{catalog_.get_expiry_time_us()};
   if (const IncidentRecord* record = catalog_.find_record(id); record && record->closure)
     version = std::max(version, record->closure->version);
-  std::vector<RegisterWrite> writes;
+  std::vector<std::string> keys;
   for (auto next = registers_.get_registers().lower_bound(prefix);
        next != registers_.get_registers().end() && next->first.starts_with(prefix); ++next) {
     if (!next->second.has_value()) continue;
     version = std::max(version, get_version(next->second));
-    writes.push_back({next->first});
+    keys.push_back(next->first);
   }
   // An opening without its close would be an open incident.
-  std::ranges::reverse(writes);
-  std::ignore = registers_.write({version.time_us + 1}, std::move(writes), nullptr);
+  for (const std::string& key : keys | std::views::reverse)
+    delete_register(registers_, key, version);
 }
 
 // A close is newer than the alerts that it has ended, so it outlasts them.

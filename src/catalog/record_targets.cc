@@ -141,6 +141,29 @@ std::vector<LinkOverride> IncidentCatalog::get_target_overrides(
   return resolve_link_overrides(target.filter, list_settings(target, RegisterKind::kOverride));
 }
 
+bool IncidentCatalog::has_conflicting_rate(const IncidentRecord& record, Version version,
+                                           std::optional<double> pps, bool is_from_alert) const {
+  return std::ranges::any_of(list_settings(record, RegisterKind::kRate), [&](const auto* other) {
+    const wire::TargetRegister& value = other->value;
+    const auto& rate = value.has_alert_rate() ? value.alert_rate() : value.operator_rate();
+    const bool is_same_rate = rate.has_pps() ? rate.pps() == pps : !pps;
+    const bool may_repeat = is_from_alert || other->version == version;
+    return other->version >= version && !(may_repeat && is_same_rate) &&
+           !value.has_webhook_rate() &&
+           other->target.filter.destination == record.filter.destination &&
+           overlaps_target(other->target.filter, record.filter);
+  });
+}
+
+bool IncidentCatalog::has_later_setting(const IncidentRecord& primary, Version version) const {
+  const auto is_later = [&](const TargetEntry* setting) {
+    return setting->version > version && primary.covers_traffic(setting->target.filter) &&
+           (setting->value.has_link_override() || setting->value.has_operator_rate());
+  };
+  return std::ranges::any_of(list_settings(primary, RegisterKind::kOverride), is_later) ||
+         std::ranges::any_of(list_settings(primary, RegisterKind::kRate), is_later);
+}
+
 bool IncidentCatalog::has_own_update(const IncidentRecord& record) const {
   return std::ranges::any_of(target_table_.list_at(RegisterKind::kRate, record.filter.destination),
                              [&](const TargetEntry* setting) {

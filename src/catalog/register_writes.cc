@@ -197,6 +197,9 @@ void remove_outdated_writes(const RegisterStore& registers, Version version,
 
 void delete_register(RegisterStore& registers, const std::string& key, Version version) {
   registers.merge_register({version.time_us + 1, version.writer_id}, {key});
+  // The store evicts the oldest tombstone before any subscriber or node has seen it.
+  if (!registers.get_registers().contains(key))
+    registers.merge_register(registers.create_version(), {key});
 }
 
 }  // namespace bifrost

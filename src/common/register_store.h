@@ -15,6 +15,7 @@
 #include <tuple>
 #include <vector>
 
+#include "common/clock.h"
 #include "common/result.h"
 #include "proto/register.pb.h"
 
@@ -22,6 +23,9 @@ namespace bifrost {
 
 // The store keeps this many tombstones, those with the highest versions.
 inline constexpr size_t kMaxTombstoneCount = 65'536;
+
+// A reply waits up to this long for a slow local disk.
+inline constexpr Duration kLocalWriteTimeout = 10s;
 
 struct Version {
   uint64_t time_us = 0;  // Unix time, or just after the highest version that the writer knew.

@@ -19,4 +19,9 @@ inline std::optional<Version> get_delayed_version(const Clock& clock,
   return Version{static_cast<uint64_t>((clock.wall_now() - delay).time_since_epoch() / 1us)};
 }
 
+// False for a result of get_delayed_version(), which has no writer.
+inline bool is_client_version(const std::optional<Version>& version) {
+  return version && version->writer_id != 0;
+}
+
 }  // namespace bifrost

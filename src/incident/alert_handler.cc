@@ -7,6 +7,7 @@
 #include "catalog/scoped_incidents.h"
 #include "common/metrics.h"
 #include "common/protocol_limits.h"
+#include "common/request_version.h"
 #include "incident/view_builder.h"
 
 namespace bifrost {
@@ -150,6 +151,15 @@ Result<> AlertHandler::write_alert(PendingAlert& pending) {
     spdlog::warn("refused the alert for {}: {}", alert.filter, error.value().message);
     return error;
   }
+  // An alert that has only waited here is concurrent with the later change, so it may precede it.
+  if (covering != nullptr && is_client_version(alert.version) && alert.tolerated_rate &&
+      !alert.is_from_webhook &&
+      catalog_.has_conflicting_rate(*covering, *alert.version, alert.tolerated_rate->pps, true)) {
+    return make_error(ErrorCode::kConflict,
+                      "the tolerated_pps of incident {} was changed after this alert was prepared; "
+                      "send it again if it still applies",
+                      covering->id);
+  }
   if (covering != nullptr && needs_unscoped_record(catalog_, alert, *covering)) covering = nullptr;
   pending.id = covering != nullptr ? covering->id : pending.own_id;
   if (covering != nullptr) {
@@ -287,7 +297,7 @@ std::optional<Result<IncidentChange>> AlertHandler::build_reply(PendingAlert& pe
     return std::nullopt;
   }
   if (is_isolated) {
-    if (pending.id == pending.own_id) record_refusal(pending.id);
+    if (pending.id == pending.own_id) record_refusal(pending);
     return make_error(ErrorCode::kUnavailable,
                       "incident {} is stored, but this replica reaches no other node; send the "
                       "alert to another replica",
@@ -301,6 +311,7 @@ std::optional<Result<IncidentChange>> AlertHandler::build_reply(PendingAlert& pe
       build_incident_view(store_, context_.supervisor, incident, false).is_vector_pending) {
     return std::nullopt;
   }
+  if (alert.version && pending.id == pending.own_id) record_acceptance(pending);
   return IncidentChange{
       {}, pending.is_new, durability->copy_count, durability->outcome, pending.id};
 }
@@ -318,12 +329,23 @@ void AlertHandler::record_answered_id(const PendingAlert& pending) {
   }
 }
 
-void AlertHandler::record_refusal(const std::string& id) {
+void AlertHandler::record_refusal(const PendingAlert& pending) {
   wire::IncidentEvent change;
-  change.set_incident_id(id);
+  change.set_incident_id(pending.id);
   change.set_is_refused(true);
-  context_.supervisor.suspend_refused_incident(catalog_.find_primary(id)->id);
-  store_.apply_system_change(std::move(change));
+  context_.supervisor.suspend_refused_incident(catalog_.find_primary(pending.id)->id);
+  store_.apply_change(store_.prepare_change(std::move(change), kSystemActor, pending.version));
+}
+
+// Each copy of an alert with a version opens the same record. An acceptance of one outranks the
+// refusal of another, whichever is first.
+void AlertHandler::record_acceptance(const PendingAlert& pending) {
+  wire::IncidentRegister value;
+  value.set_incident_id(pending.id);
+  value.set_is_refused(false);
+  const Version version{pending.version.time_us + 1, pending.version.writer_id};
+  store_.write_registers(
+      {.version = version, .writes = {encode_incident_register(value, version)}});
 }
 
 }  // namespace bifrost

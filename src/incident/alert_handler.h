@@ -51,7 +51,8 @@ class AlertHandler {
   // Absent while the reply must wait.
   std::optional<Result<IncidentChange>> build_reply(PendingAlert& pending);
   void record_answered_id(const PendingAlert& pending);
-  void record_refusal(const std::string& id);
+  void record_refusal(const PendingAlert& pending);
+  void record_acceptance(const PendingAlert& pending);
 
   IncidentContext context_;
   EventLoop& loop_;

@@ -1,6 +1,7 @@
 #include "incident/incident_service.h"
 
 #include "common/metrics.h"
+#include "common/protocol_limits.h"
 #include "incident/view_builder.h"
 
 namespace bifrost {
@@ -97,8 +98,10 @@ Result<> IncidentService::apply_close(const std::string& id, const std::string& 
     repeat_close(*incident, actor, version ? *version : store_.create_version(), silence);
     return {};
   }
-  if (version && version->time_us < find_latest_alert_time_us(catalog_, *incident))
+  if (version && (version->time_us < find_latest_alert_time_us(catalog_, *incident) ||
+                  catalog_.has_later_setting(*incident, *version))) {
     return make_changed_error(*incident);
+  }
   lifecycle_.close_incident(*incident, actor, version ? *version : store_.create_version(),
                             silence);
   return {};
@@ -128,41 +131,24 @@ void IncidentService::repeat_close(const IncidentRecord& closed, const std::stri
 void IncidentService::set_tolerated_rate(const std::string& id, PacketRate rate,
                                          const std::string& actor, ChangeCallback on_done,
                                          std::optional<Version> version) {
-  reply_to_change(apply_rate(id, rate, actor, version), id, std::move(on_done));
+  wire::IncidentEvent setting;
+  setting.set_tolerated_pps(rate.pps);
+  change_setting(id, std::move(setting), actor, std::move(on_done), version);
 }
 
 void IncidentService::reset_tolerated_rate(const std::string& id, const std::string& actor,
                                            ChangeCallback on_done, std::optional<Version> version) {
-  reply_to_change(apply_rate(id, std::nullopt, actor, version), id, std::move(on_done));
-}
-
-Result<> IncidentService::apply_rate(const std::string& id, std::optional<PacketRate> rate,
-                                     const std::string& actor, std::optional<Version> version) {
-  BIFROST_TRY(validate_rate("tolerated_pps", rate));
-  BIFROST_ASSIGN(const IncidentRecord* incident, find_open_incident(id, version));
-  for (const TargetEntry* other : catalog_.list_settings(*incident, RegisterKind::kRate)) {
-    if (version && other->version > *version && !other->value.has_webhook_rate() &&
-        other->target.filter.destination == incident->filter.destination &&
-        overlaps_target(other->target.filter, incident->filter)) {
-      return make_changed_error(*incident);
-    }
-  }
   wire::IncidentEvent setting;
-  rate ? setting.set_tolerated_pps(rate->pps) : setting.set_clears_tolerated_rate(true);
-  return apply_setting(*incident, std::move(setting), actor, version);
+  setting.set_clears_tolerated_rate(true);
+  change_setting(id, std::move(setting), actor, std::move(on_done), version);
 }
 
 void IncidentService::set_link_override(const std::string& id, const LinkOverride& choice,
                                         const std::string& actor, ChangeCallback on_done,
                                         std::optional<Version> version) {
-  const auto set_override = [&]() -> Result<> {
-    BIFROST_ASSIGN(const IncidentRecord* incident, find_open_incident(id, version));
-    BIFROST_TRY(validate_override(*incident, choice));
-    wire::IncidentEvent setting;
-    *setting.mutable_link_override() = choice;
-    return apply_setting(*incident, std::move(setting), actor, version);
-  };
-  reply_to_change(set_override(), id, std::move(on_done));
+  wire::IncidentEvent setting;
+  *setting.mutable_link_override() = choice;
+  change_setting(id, std::move(setting), actor, std::move(on_done), version);
 }
 
 Result<> IncidentService::validate_override(const IncidentRecord& incident,
@@ -180,19 +166,48 @@ Result<> IncidentService::validate_override(const IncidentRecord& incident,
   return {};
 }
 
-Result<> IncidentService::apply_setting(const IncidentRecord& incident, wire::IncidentEvent setting,
-                                        const std::string& actor, std::optional<Version> version) {
-  setting.set_incident_id(incident.id);
+Result<IncidentStore::Change> IncidentService::prepare_setting(const std::string& id,
+                                                               wire::IncidentEvent setting,
+                                                               const std::string& actor,
+                                                               std::optional<Version> version) {
+  std::optional<double> pps;
+  if (setting.has_tolerated_pps()) {
+    pps = setting.tolerated_pps();
+    BIFROST_TRY(validate_rate("tolerated_pps", PacketRate{*pps}));
+  }
+  BIFROST_ASSIGN(const IncidentRecord* incident, find_open_incident(id, version));
+  if (setting.has_link_override()) {
+    BIFROST_TRY(validate_override(*incident, setting.link_override()));
+  } else if (version && catalog_.has_conflicting_rate(*incident, *version, pps, false)) {
+    return make_changed_error(*incident);
+  }
+  setting.set_incident_id(incident->id);
   IncidentStore::Change change = store_.prepare_change(
       std::move(setting), actor, version ? *version : store_.create_version());
   // The client did not see this primary, or the close that preceded its alert.
-  const TargetEntry* close = catalog_.get_target_table().find_close(incident.get_target_key());
-  if (change.version.time_us < incident.settings_time_us ||
+  const TargetEntry* close = catalog_.get_target_table().find_close(incident->get_target_key());
+  if (change.version.time_us < incident->settings_time_us ||
       (close != nullptr && change.version <= close->version) || store_.is_outdated(change)) {
-    return make_changed_error(incident);
+    return make_changed_error(*incident);
   }
-  store_.apply_change(std::move(change));
-  return {};
+  return change;
+}
+
+// The nodes that confirm the change may have a later one, which this replica lacked.
+void IncidentService::change_setting(const std::string& id, const wire::IncidentEvent& setting,
+                                     const std::string& actor, ChangeCallback on_done,
+                                     std::optional<Version> version) {
+  const Result<> result =
+      prepare_setting(id, setting, actor, version).map([this](IncidentStore::Change change) {
+        store_.apply_change(std::move(change));
+      });
+  if (!result || !version || !on_done) return reply_to_change(result, id, std::move(on_done));
+  reply_to_change(result, id, [=, this](Result<IncidentChange> change) {
+    const auto repeat = prepare_setting(id, setting, actor, version);
+    if (!repeat && repeat.error().code == ErrorCode::kConflict)
+      change = tl::unexpected(repeat.error());
+    on_done(std::move(change));
+  });
 }
 
 void IncidentService::reply_to_change(const Result<>& result, const std::string& id,
@@ -203,7 +218,7 @@ void IncidentService::reply_to_change(const Result<>& result, const std::string&
     on_done(store_.find_incident(id).and_then(
         [&](const IncidentRecord* incident) -> Result<IncidentChange> {
           IncidentView view = build_incident_view(store_, supervisor_, *incident, false);
-          if (view.is_closing) {
+          if (view.is_closing && !(durability && durability->outcome.is_confirmed())) {
             return make_error(ErrorCode::kUnavailable,
                               "the limits of incident {} are being withdrawn, but this replica "
                               "could not store the close: {}",
@@ -283,8 +298,8 @@ void IncidentService::record_remote_alerts() {
     if (target == nullptr) continue;
     IncidentReplica& replica = supervisor_.get_replica(target->id);
     replica.set_unshared_opening(false);
-    if (loop_.wall_now() - from_unix_ms(alert->value.alert().unix_ms()) < kMaxRemoteAlertAge)
-      replica.record_alert();
+    const Duration age = loop_.wall_now() - from_unix_ms(alert->value.alert().unix_ms());
+    replica.record_alert(age < kMaxRemoteAlertAge ? 0s : age - kMaxClockSkew);
   }
 }
 

@@ -93,11 +93,14 @@ class IncidentService {
                        std::optional<Version> version, std::optional<Duration> silence);
   void repeat_close(const IncidentRecord& closed, const std::string& actor, Version version,
                     std::optional<Duration> silence);
-  Result<> apply_rate(const std::string& id, std::optional<PacketRate> rate,
-                      const std::string& actor, std::optional<Version> version);
   Result<> validate_override(const IncidentRecord& incident, const LinkOverride& choice) const;
-  Result<> apply_setting(const IncidentRecord& incident, wire::IncidentEvent setting,
-                         const std::string& actor, std::optional<Version> version);
+  // Changes nothing, and succeeds again for a change that is in force.
+  Result<IncidentStore::Change> prepare_setting(const std::string& id, wire::IncidentEvent setting,
+                                                const std::string& actor,
+                                                std::optional<Version> version);
+  void change_setting(const std::string& id, const wire::IncidentEvent& setting,
+                      const std::string& actor, ChangeCallback on_done,
+                      std::optional<Version> version);
   void reply_to_change(const Result<>& result, const std::string& id, ChangeCallback on_done);
 
   void handle_target_register(const std::string& key, const TargetEntry* entry);

@@ -141,7 +141,7 @@ void IncidentStore::count_copies(EventLog::AppendCallback on_done) {
 }
 
 void IncidentStore::confirm_changes(std::function<void(Result<Durability>)> on_done,
-                                    std::optional<Duration> timeout) {
+                                    Duration timeout) {
   struct Replies {
     std::function<void(Result<Durability>)> on_done;  // Null once it has run.
     std::optional<Result<int>> copy_count;
@@ -157,10 +157,7 @@ void IncidentStore::confirm_changes(std::function<void(Result<Durability>)> on_d
     }
   };
   const auto replies = std::make_shared<Replies>(std::move(on_done));
-  if (timeout) {
-    replies->timer =
-        loop_.schedule(*timeout, [&pending = *replies] { pending.report_durability(); });
-  }
+  replies->timer = loop_.schedule(timeout, [&pending = *replies] { pending.report_durability(); });
   const auto finish = [replies] {
     if (replies->copy_count && replies->outcome) replies->report_durability();
   };

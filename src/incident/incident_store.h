@@ -66,7 +66,7 @@ class IncidentStore {
   // Reports where the changes so far are stored. Fails if the local event log lacks one.
   // After `timeout`, reports no copy for what a disk has not acknowledged.
   void confirm_changes(std::function<void(Result<Durability>)> on_done,
-                       std::optional<Duration> timeout = {});
+                       Duration timeout = kLocalWriteTimeout);
 
   // Call periodically. Bounds the registers of closed incidents.
   void delete_old_registers() { retention_.delete_old_registers(); }

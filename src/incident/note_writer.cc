@@ -7,21 +7,6 @@
 namespace bifrost {
 namespace {
 
-constexpr Duration kRepeatedNoteInterval = 60s;
-
-const wire::IncidentNote* find_original_note(const IncidentRecord& record,
-                                             const wire::IncidentNote& note) {
-  for (const wire::IncidentNote& other : record.notes | std::views::values) {
-    if (other.id() == note.id() ||
-        (other.actor() == note.actor() && other.text() == note.text() &&
-         other.is_public() == note.is_public() &&
-         std::abs(other.unix_ms() - note.unix_ms()) < to_milliseconds(kRepeatedNoteInterval))) {
-      return &other;
-    }
-  }
-  return nullptr;
-}
-
 Result<> check_note_count(const IncidentRecord& record) {
   const auto count =
       std::ranges::count(record.notes | std::views::values, false, &wire::IncidentNote::is_scoped);
@@ -43,7 +28,9 @@ Result<> NoteWriter::add_note(const std::string& id, wire::IncidentNote note,
   note.set_is_scoped(scope != nullptr);
   note.set_id(derive_identifier(note.SerializeAsString(), *version));
   note.set_unix_ms(to_unix_ms(now));
-  if (const wire::IncidentNote* original = find_original_note(record, note)) {
+  const std::vector<wire::IncidentNote> notes = record.list_notes();
+  if (const auto original = std::ranges::find_if(notes, std::bind_front(is_repeated_note, note));
+      original != notes.end()) {
     note = *original;
   } else {
     BIFROST_TRY(scope != nullptr ? check_scoped_note(store.get_catalog(), *scope, now)

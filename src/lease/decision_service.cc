@@ -352,6 +352,7 @@ void DecisionService::store_decision(const Command& command, wire::Event event,
   struct Results {
     std::optional<WriteOutcome> write;
     std::optional<Result<int>> copy_count;
+    Timer log_timer;
   };
   const auto results = std::make_shared<Results>();
   const auto complete_storage = [results, on_done = std::move(on_done)] {
@@ -369,11 +370,21 @@ void DecisionService::store_decision(const Command& command, wire::Event event,
                                complete_storage();
                              });
   const auto on_logged = [=](Result<int> copy_count) {
+    if (results->copy_count) return;
     results->copy_count = std::move(copy_count);
     complete_storage();
   };
-  is_repetition ? event_log_.flush(on_logged)
-                : log_.append_decisions(decisions, std::move(event), on_logged);
+  // The callback of the log owns the timer, and the timer must not own itself.
+  const auto log_callback = std::make_shared<EventLog::AppendCallback>(on_logged);
+  results->log_timer = loop_.schedule(kLocalWriteTimeout, [weak = std::weak_ptr(log_callback)] {
+    if (const auto callback = weak.lock())
+      (*callback)(make_error(ErrorCode::kTimeout, "this manager's disk is stalled"));
+  });
+  const auto finish_logging = [log_callback](Result<int> count) {
+    (*log_callback)(std::move(count));
+  };
+  is_repetition ? event_log_.flush(finish_logging)
+                : log_.append_decisions(decisions, std::move(event), finish_logging);
 }
 
 // A restarted enforcer combines its file with any one manager's disk. A majority of the nodes need

@@ -14,8 +14,7 @@ namespace {
 constexpr uint32_t kRegisterProtocolRevision = 2;
 // How long a request waits for a quorum, and how long a node may take to connect and catch up.
 constexpr Duration kQuorumTimeout = 2s;
-// A write waits up to this long for a slow local disk, and then briefly for equally slow ones.
-constexpr Duration kLocalWriteTimeout = 10s;
+// After a slow local disk, a write waits briefly for equally slow ones.
 constexpr Duration kSlowPeerDiskTimeout = 1s;
 constexpr Duration kRegisterPollInterval = 50ms;
 // A node's write error may predate a request, so it counts only after that node has retried.
@@ -260,6 +259,9 @@ void RegisterReplica::handle_sync(const NodeId& sender, wire::RegisterSync& mess
   connection.is_reply_due |= message.expects_reply();
   connection.peer_received_number = message.received_number();
   connection.has_peer_write_error = message.has_write_error();
+  // A clock beyond the allowed skew must not move this node's versions.
+  if (from_unix_ms(message.next_time_us() / 1000) <= loop_.wall_now() + kMaxClockSkew)
+    latest_time_us_ = std::max(latest_time_us_, message.next_time_us());
   if (message.is_complete()) {
     connection.peer_read_number = message.received_number();
     connection.peer_stored_number = message.stored_number();
@@ -426,6 +428,7 @@ bool RegisterReplica::send_sync(const NodeId& peer, Connection& connection) {
   message.set_stored_number(connection.stored_number);
   message.set_is_caught_up(is_caught_up_);
   message.set_has_write_error(get_write_error().has_value());
+  if (is_manager()) message.set_next_time_us(get_next_time_us());
   if (!transport_.send(peer, envelope)) return false;
 
   if (!std::exchange(connection.has_sent_digests, true)) schedule_progress();

@@ -99,9 +99,13 @@ TEST_F(AcknowledgedChangeTest, CloseWithdrawsLimitsWhileDiskStalls) {
   run_for(3s);
   EXPECT_EQ(get_limited_links(), Names{});
   EXPECT_FALSE(result);
-  run_for(20s);
-  ASSERT_TRUE(result && *result);
+  run_for(8s);
+  // The writes of the other nodes began in the same millisecond, so none confirms the close.
+  ASSERT_TRUE(result.has_value());
+  EXPECT_EQ(result->error().code, ErrorCode::kUnavailable);
+  run_for(12s);
   for (const int index : {0, 1}) EXPECT_FALSE(get_view(index).is_open());
+  EXPECT_TRUE(close_incident().value().outcome.is_confirmed());
 }
 
 TEST_F(AcknowledgedChangeTest, CloseFromEnforcerIsStoredBeforeItIsAcknowledged) {

@@ -13,8 +13,9 @@ namespace {
 class RetentionTest : public testing::Test {
  protected:
   static constexpr size_t kHostsPerIncident = 50;
-  // Each identifier leaves at least one tombstone.
-  static constexpr size_t kEvictingIdCount = kMaxClosedRecordCount + kMaxTombstoneCount + 5000;
+  // The opening and the alert of an identifier each leave a tombstone.
+  static constexpr size_t kEvictingIdCount =
+      kMaxClosedTargetRegisterCount + kMaxTombstoneCount / 2 + 2000;
 
   struct Process {
     Process(SimulatedLoop& loop, Transport& transport, MemoryEventStorage& disk)
@@ -123,10 +124,14 @@ TEST_F(RetentionTest, NeitherReplayNorOldDiskRestoresAnIdentifierWhoseTombstones
 
 TEST_F(RetentionTest, OtherTargetsEvictNoSilence) {
   close_records({open_record()}, 86'400);
-  add_closed_records(kMaxClosedTargetRegisterCount + 3000);
+  add_closed_records(kEvictingIdCount);
   const TargetTable& targets = get_catalog().get_target_table();
   EXPECT_LT(targets.get_entries().size(), kMaxClosedTargetRegisterCount + 2000);
-  EXPECT_EQ(targets.list_all(RegisterKind::kSilence).size(), 1);
+  ASSERT_EQ(targets.list_all(RegisterKind::kSilence).size(), 1);
+
+  // It is now older than every tombstone.
+  process_->store.delete_target_register(targets.list_all(RegisterKind::kSilence).front()->key);
+  EXPECT_EQ(targets.list_all(RegisterKind::kSilence).size(), 0);
 }
 
 }  // namespace

@@ -55,6 +55,15 @@ TEST_F(RegisterTest, ConfirmsAfterOneRoundTripAndOneDiskWrite) {
   for (const Node& node : nodes) EXPECT_EQ(node.disk.registers.at("key").value(), "a");
 }
 
+TEST_F(RegisterTest, VersionAfterAReadFollowsThoseOfAFasterClock) {
+  nodes[0].clock_offset = 1800ms;
+  start_nodes();
+  const Version earlier = get_replica(0).create_version();
+  loop.run_for(1s);
+  ASSERT_TRUE(refresh_node(1));
+  EXPECT_GT(get_replica(1).create_version(), earlier);
+}
+
 TEST_F(RegisterTest, AnyOneFailedNodeOrDiskDelaysNoConfirmation) {
   nodes[0].disk.is_full = true;
   EXPECT_EQ(write_value(0, "a"), "confirmed");
