@@ -134,7 +134,8 @@ std::vector<wire::IncidentNote> list_visible_notes(const IncidentCatalog& catalo
     for (const wire::IncidentNote& note : record->list_notes()) {
       // An earlier note may be that of the prefix's previous holder.
       if (!token.scope ||
-          (note.is_public() && from_unix_ms(note.unix_ms()) >= token.scope->history_start_time))
+          (note.is_public() && from_unix_ms(note.unix_ms()) >=
+                                   token.scope->get_history_start(record->filter.destination)))
         notes.push_back(note);
     }
   }

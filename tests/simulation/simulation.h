@@ -33,7 +33,7 @@ inline constexpr std::array<std::string_view, 18> kScheduleFamilyNames = {
     "default",    "focused",   "early",       "varied",
     "irregular",  "restart",   "clients",     "floods",
     "visibility", "backlog",   "operator",    "degraded",
-    "long",       "overrides", "reflections", "faultless-reflections",
+    "long",       "overrides", "reflections", "faultless_reflections",
     "capacities", "queues"};
 
 Result<ScheduleFamily> parse_schedule_family(std::string_view text);
