@@ -161,8 +161,10 @@ Result<MatchedGroups> match_groups(const wire::Query& query, const wire::Directi
     traffic.has_retransmissions = shows_retransmissions(samples, traffic);
     // In doubt, the order is left to the requester.
     traffic.has_retransmitted_failures = traffic.has_retransmissions;
-    traffic.has_stalled_handshakes = shows_stalled_handshakes(
-        find_failure_interval(times[Handshake::kIncomplete], times[Handshake::kComplete]), {});
+    // A queue that has just formed holds the ACKs, and the SYNs behind them match no bucket here.
+    traffic.has_stalled_handshakes = may_have_queued_acks(
+        find_failure_interval(times[Handshake::kIncomplete], times[Handshake::kComplete]),
+        kMaxPathDelay);
     add_counts(query.watch(), result, matched.groups.back(), traffic);
   }
   sum_vector_traffic(matched.groups, matched.traffic);
