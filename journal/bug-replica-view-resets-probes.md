@@ -10,4 +10,4 @@
 
 **Cost:** While two views differ, the manager with the smaller one prunes its lookups by all destinations instead of the protected ones.
 
-**Test:** `SetupMergerTest`, and `test_probe_watches_a_prefix_that_only_one_replica_validates`.
+**Test:** `SetupMergerTest`, and the two `test_probe_watches_a_prefix_*` of `test_published_prefixes.py`.

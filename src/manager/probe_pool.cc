@@ -63,8 +63,11 @@ ProbePool::ProbePool(EventLoop& loop, Transport& transport, RosterHolder& roster
   set_links(std::move(links));
   roster.subscribe_to_members([this] { update_links(); });
   roster.subscribe([this] {
-    if (wire::ProbeSetup setup = build_setup(); setup.protected_space_id() != protected_space_id_)
+    wire::ProbeSetup setup = build_setup();
+    if (setup.protected_space_id() != protected_space_id_ ||
+        setup.is_incomplete() != is_setup_incomplete_) {
       send_setup(std::move(setup));
+    }
   });
 }
 
@@ -358,6 +361,7 @@ wire::ProbeSetup ProbePool::build_setup() const {
   for (const Prefix& prefix : alliance) *setup.add_protected_prefixes() = to_wire(prefix);
   const std::string bytes = setup.SerializeAsString();
   setup.set_protected_space_id(XXH3_64bits(bytes.data(), bytes.size()) | 1);
+  setup.set_is_incomplete(roster_.get()->may_lack_prefixes(transport_.get_local_node().asn));
   for (const Link& link : links_) {
     if (link.kind == wire::LINK_KIND_IXP) setup.add_ixp_links(link.id.value);
   }
@@ -366,6 +370,7 @@ wire::ProbeSetup ProbePool::build_setup() const {
 
 void ProbePool::send_setup(wire::ProbeSetup setup) {
   protected_space_id_ = setup.protected_space_id();
+  is_setup_incomplete_ = setup.is_incomplete();
   Envelope message;
   *message.mutable_probe_setup() = std::move(setup);
   connections_.set_setup(std::move(message));

@@ -108,6 +108,7 @@ class ProbePool final : public ProbeClient {
   std::vector<Link> links_;
   std::map<LinkId, LinkProbes> link_probes_;
   uint64_t protected_space_id_ = 0;
+  bool is_setup_incomplete_ = false;
   std::list<Timer> retry_timers_;
   std::vector<std::function<void()>> link_handlers_;
 };

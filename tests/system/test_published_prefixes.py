@@ -328,16 +328,36 @@ def test_audit_records_of_prefix_changes_outlast_the_only_managers_disk(alliance
     wait_until(lambda: list_changes(manager, "prefixes_changed") == expected, 40)
 
 
-def test_probe_watches_a_prefix_that_only_one_replica_validates(alliance):
-    member = alliance.add_member(2)
+def add_sensitive_probe(member):
     probe = member.add_probed_link("customer")
     with probe.config_file.open("a") as config:
         config.write("[detector]\nthreshold_pps = 200\nmin_increase_factor = 0\n")
-    roas = [("10.0.1.0/24", FIRST_ASN, 24)]
-    caches = [RpkiCache(alliance.namespace, alliance.directory, roas, port) for port in (3323, 3324)]
-    for manager, cache in zip(member.managers, caches, strict=True):
+    return probe
+
+
+def send_flood_until(probe, condition):
+    """Feeds about 2,000 SYNs per second toward 10.0.1.1, for at most 40 s."""
+    sequences, file_header = itertools.count(), build_pcap([])
+    with socket.create_connection(probe.feed_out) as feed:
+        feed.sendall(file_header)
+
+        def send_batch_and_check():
+            frames = [build_syn_frame(next(sequences), "10.0.1.1") for _ in range(200)]
+            feed.sendall(build_pcap(frames).removeprefix(file_header))
+            return condition()
+
+        wait_until(send_batch_and_check, 40)
+
+
+def test_probe_watches_a_prefix_that_only_one_replica_validates(alliance):
+    member = alliance.add_member(2)
+    probe = add_sensitive_probe(member)
+    caches = []
+    for port, manager in enumerate(member.managers, 3323):
+        roas = [("10.0.1.0/24", FIRST_ASN, 24)]
+        caches.append(RpkiCache(alliance.namespace, alliance.directory, roas, port))
         with manager.config_file.open("a") as config:
-            config.write("\n" + cache.settings)
+            config.write("\n" + caches[-1].settings)
     first, second = member.managers
     alliance.start()
     alliance.wait_until_ready()
@@ -345,14 +365,20 @@ def test_probe_watches_a_prefix_that_only_one_replica_validates(alliance):
     wait_for_protected(member.managers, {"10.0.1.0/24"})
     caches[1].set_roas([("10.0.2.0/24", FIRST_ASN, 24)])
     wait_for_protected([second], set())
+    send_flood_until(probe, lambda: first.get("/v1/incidents")["incidents"])
 
-    sequences, file_header = itertools.count(), build_pcap([])
-    with socket.create_connection(probe.feed_out) as feed:
-        feed.sendall(file_header)
 
-        def send_flood_and_list_incidents():
-            frames = [build_syn_frame(next(sequences), "10.0.1.1") for _ in range(200)]
-            feed.sendall(build_pcap(frames)[len(file_header) :])
-            return first.get("/v1/incidents")["incidents"]
-
-        wait_until(send_flood_and_list_incidents, 40)
+def test_probe_watches_a_prefix_while_the_only_manager_catches_up(alliance):
+    member = alliance.add_member(1, "--grant 10.0.0.0/8")
+    manager, enforcer = member.nodes
+    probe = add_sensitive_probe(member)
+    alliance.start()
+    alliance.wait_until_ready()
+    run_cli(manager, "prefix", "add", "10.0.1.0/24")
+    enforcer.kill()
+    manager.kill(signal.SIGTERM)
+    shutil.rmtree(manager.data_directory)
+    manager.restart()
+    wait_until(lambda: manager.get("/v1/probes")["probes"][0]["connected"])
+    # The manager cannot learn the prefix, so it refuses the detector's alert.
+    send_flood_until(probe, lambda: "the flood alert of link customer" in manager.read_log())
