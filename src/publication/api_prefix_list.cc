@@ -251,7 +251,7 @@ void ApiPrefixList::publish_confirmed_list(const Callback& on_done) {
     // A replica without a quorum lists its stale changes again in each new publication.
     if (!is_published(update.chunks) || !published->content.has_confirmed_time() ||
         (published->content.unconfirmed_changes_size() > 0 && count != confirmed_change_count_)) {
-      return write_marker(std::move(update.chunks), count, on_done);
+      return write_marker(update.chunks, count, on_done);
     }
     set_confirmed(count);
     set_publication_result({});
@@ -260,7 +260,8 @@ void ApiPrefixList::publish_confirmed_list(const Callback& on_done) {
 }
 
 // `chunks` is the registers' list at `change_count`.
-void ApiPrefixList::write_marker(ChunkList chunks, uint64_t change_count, const Callback& on_done) {
+void ApiPrefixList::write_marker(const ChunkList& chunks, uint64_t change_count,
+                                 const Callback& on_done) {
   const std::string& name = exchange_.get_local_node().name;
   const Version version = registers_.create_version();
   wire::Publication content;

@@ -50,7 +50,7 @@ class ApiPrefixList {
   void poll_quorum();
   void start_publication(Callback on_done);
   void publish_confirmed_list(const Callback& on_done);
-  void write_marker(ChunkList chunks, uint64_t change_count, const Callback& on_done);
+  void write_marker(const ChunkList& chunks, uint64_t change_count, const Callback& on_done);
   void set_confirmed(uint64_t change_count);
   void publish_unconfirmed_list(const Callback& on_done);
   void compute_in_background(std::optional<ApiListUpdate> update, const Callback& on_done,
