@@ -109,4 +109,4 @@ same for `tolerated_pps` made the rates add up to 150% of the operator's figure,
 - Without a capacity or visible answers, a copying flood beside one with a signature is only proposed below 8 times the earlier peak (seeds 1137, 3257).
 - Without a capacity, a rule passes twice the peak. A victim that could serve more loses clients for nothing (seeds 3031, 3221, 3274).
   Its outbound rate could show that it is not saturated, but a game server or a call sends at its own rate whatever it receives, so that was not built.
-- A new service that more than doubles its vector is limited, even with `capacity_bps`.
+- [The gate's load](gate-load.md) has since replaced the sum of the links' peaks, and the rules for one capacity and for an unknown budget.

@@ -24,10 +24,10 @@ void widen_prefixes(std::vector<Prefix>& prefixes, size_t max_count) {
   }
 }
 
-// Returns `setting` of the longest entry that contains `destination` and has it.
+// Returns the longest entry that contains `destination` and has `setting`, or null.
 template <typename T>
-std::optional<T> find_setting(std::span<const PrefixSettings> entries, const Prefix& destination,
-                              std::optional<T> PrefixSettings::* setting) {
+const PrefixSettings* find_entry(std::span<const PrefixSettings> entries, const Prefix& destination,
+                                 std::optional<T> PrefixSettings::* setting) {
   const PrefixSettings* longest = nullptr;
   for (const PrefixSettings& entry : entries) {
     if (entry.*setting && entry.prefix.contains(destination) &&
@@ -35,7 +35,14 @@ std::optional<T> find_setting(std::span<const PrefixSettings> entries, const Pre
       longest = &entry;
     }
   }
-  return longest == nullptr ? std::nullopt : longest->*setting;
+  return longest;
+}
+
+template <typename T>
+std::optional<T> find_setting(std::span<const PrefixSettings> entries, const Prefix& destination,
+                              std::optional<T> PrefixSettings::* setting) {
+  const PrefixSettings* entry = find_entry(entries, destination, setting);
+  return entry == nullptr ? std::nullopt : entry->*setting;
 }
 
 PrefixSettings collect_prefix_settings(std::span<const PrefixSettings> entries,
@@ -48,6 +55,10 @@ PrefixSettings collect_prefix_settings(std::span<const PrefixSettings> entries,
       .verdict_policy = find_setting(entries, destination, &PrefixSettings::verdict_policy),
       .scrubber = find_setting(entries, destination, &PrefixSettings::scrubber),
       .is_multihomed = find_setting(entries, destination, &PrefixSettings::is_multihomed)};
+  if (const auto* entry = find_entry(entries, destination, &PrefixSettings::capacity))
+    result.capacity_prefix = entry->prefix;
+  if (const auto* entry = find_entry(entries, destination, &PrefixSettings::link_capacity))
+    result.link_capacity_prefix = entry->prefix;
   int sources_length = -1;
   for (const PrefixSettings& entry : entries) {
     if (entry.prefix.contains(destination) &&
@@ -93,6 +104,15 @@ bool has_uniform_scrubber(std::span<const PrefixSettings> entries, const Prefix&
   const auto scrubber = find_setting(entries, destination, &PrefixSettings::scrubber);
   return std::ranges::all_of(entries, [&](const PrefixSettings& entry) {
     return !destination.contains(entry.prefix) || !entry.scrubber || entry.scrubber == scrubber;
+  });
+}
+
+bool has_uniform_budget(std::span<const PrefixSettings> entries, const Prefix& destination) {
+  const auto policy = find_setting(entries, destination, &PrefixSettings::verdict_policy);
+  return std::ranges::none_of(entries, [&](const PrefixSettings& entry) {
+    return entry.prefix != destination && destination.contains(entry.prefix) &&
+           (entry.capacity || entry.link_capacity ||
+            (entry.verdict_policy && entry.verdict_policy != policy));
   });
 }
 

@@ -21,6 +21,15 @@ struct ScrubberSettings {
   bool operator==(const ScrubberSettings&) const = default;
 };
 
+// The prefix whose hosts share a declared capacity.
+struct CapacityScope {
+  Prefix prefix;
+  bool has_other_targets = false;
+  // What their rules drop.
+  PacketRate dropped_rate;
+  BitRate dropped_line_rate;
+};
+
 struct PrefixSettings {
   Prefix prefix;
   std::optional<PacketRate> capacity;
@@ -31,6 +40,9 @@ struct PrefixSettings {
   std::optional<wire::VerdictPolicy> verdict_policy;
   std::optional<ScrubberSettings> scrubber;
   std::optional<bool> is_multihomed;  // Packets from it may bypass this member's probes.
+  // Set by resolve_prefix_settings(): the entries that have `capacity` and `link_capacity`.
+  std::optional<Prefix> capacity_prefix;
+  std::optional<Prefix> link_capacity_prefix;
 };
 
 // Takes each setting from the longest entry that contains `destination` and sets it. A rule for
@@ -48,5 +60,8 @@ bool has_uniform_mode(std::span<const PrefixSettings> entries, const Prefix& des
 
 // Likewise for the scrubber.
 bool has_uniform_scrubber(std::span<const PrefixSettings> entries, const Prefix& destination);
+
+// False if a longer entry inside `destination` has a capacity or its own verdict policy.
+bool has_uniform_budget(std::span<const PrefixSettings> entries, const Prefix& destination);
 
 }  // namespace bifrost

@@ -296,6 +296,7 @@ bool IncidentAggregator::is_allowed(const Prefix& prefix) const {
          keeps_exempt_sources(supervisor_.get_prefix_settings(), prefix) &&
          has_uniform_mode(supervisor_.get_prefix_settings(), prefix) &&
          has_uniform_scrubber(supervisor_.get_prefix_settings(), prefix) &&
+         has_uniform_budget(supervisor_.get_prefix_settings(), prefix) &&
          !catalog_.has_override_within(prefix);
 }
 

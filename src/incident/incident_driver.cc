@@ -248,7 +248,7 @@ void IncidentDriver::update_profile(VictimProfile profile, bool is_complete) {
   lease_controller_.set_verified_sources(normal.verified_sources);
   profile.update_saturation(profile_.saturation_pps);
   profile_ = std::move(profile);
-  capacity_.apply_profile(profile_, settings_.filter);
+  capacity_.apply_profile(profile_, settings_.get_limitable_filter());
 }
 
 void IncidentDriver::sample_hiding_links() {
@@ -281,8 +281,7 @@ void IncidentDriver::collect_samples(SampleStream& stream, WeightedSamples sampl
 
 void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& batch) {
   WeightedSamples samples = limit_repeats(batch, kMaxRepeatsPerRound);
-  TrafficFilter filter = settings_.filter;
-  filter.pattern.excluded_sources = settings_.exempt_sources;
+  const TrafficFilter filter = settings_.get_limitable_filter();
   const auto limited =
       list_limited_traffic(settings_, leases_, counts_, streams_.own.groups, loop_.now());
   // Each step of the history is judged alone.

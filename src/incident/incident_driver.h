@@ -14,6 +14,7 @@
 #include "incident/leasing/redirect_controller.h"
 #include "incident/planning/aggregate_scope.h"
 #include "incident/planning/enclosing_rules.h"
+#include "incident/planning/shared_capacity.h"
 #include "incident/sampling/header_confirmer.h"
 #include "incident/scheduling/round_scheduler.h"
 #include "incident/scheduling/signature_memory.h"
@@ -129,6 +130,8 @@ class IncidentDriver {
   Measurement victim_;  // The latest one that a probe answered, without samples.
   VictimProfile profile_;
   VictimCapacity capacity_;
+  SharedCapacity shared_capacity_{environment_.prefix_monitors, environment_.roster,
+                                  environment_.local_asn};
   SampleStreams streams_;
   HeaderConfirmer confirmer_{loop_, environment_.probes, monitor_.get_flow_labeller(),
                              streams_.own.flow_links, [this] { handle_flow_evidence(); }};

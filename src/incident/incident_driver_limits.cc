@@ -6,6 +6,7 @@
 #include "common/protocol_limits.h"
 #include "incident/incident_driver.h"
 #include "incident/planning/current_rates.h"
+#include "incident/planning/gate_load.h"
 #include "incident/planning/limit_overlaps.h"
 #include "incident/planning/observations.h"
 
@@ -154,8 +155,19 @@ bool IncidentDriver::reconcile_limits(const SampleStream* logged_stream) {
     if (stream->window.remove_rounds_before(now - kRetentionWindow)) stream->update_entries();
   }
   streams_.offered.adopt_handshakes(streams_.own);
+  shared_capacity_.update_capacity(settings_, now, capacity_);
+  capacity_.has_recent_profile |=
+      has_restarted_victim_probe(streams_.own, counts_, settings_.filter, now);
   const FloodFigures figures = get_figures();
-  const PlanInput input{
+  // A lease without a count drops an unknown part of the load.
+  const auto lacks_count = [&](const LeaseSet::Leases::value_type& element) {
+    const auto& [key, lease] = element;
+    return lease.is_in_force() && !counts_.find_count(key.link, key.rule, now);
+  };
+  const bool has_complete_load = victim_.offered_pps > 0 &&
+                                 (victim_.is_complete || profile_.normal.is_partial) &&
+                                 std::ranges::none_of(leases_.get_leases(), lacks_count);
+  PlanInput input{
       settings_,
       streams_.all,
       counts_,
@@ -166,7 +178,9 @@ bool IncidentDriver::reconcile_limits(const SampleStream* logged_stream) {
       capacity_,
       {victim_.offered_pps, compute_line_rate({victim_.offered_pps}, {victim_.offered_bps}).bps},
       {},
-      logged_stream};
+      logged_stream,
+      has_complete_load};
+  input.capacity.fallback_ceilings_pps = find_fallback_ceilings(input);
   LimitPlan plan = plan_limits(input);
   has_harmful_rule_ =
       std::ranges::count(plan.proposals | std::views::values, wire::PROPOSAL_REASON_HARMFUL,

@@ -42,8 +42,9 @@ IncidentService::IncidentService(EventLoop& loop, Transport& transport, Register
               }}),
       count_receiver_(loop, transport),
       renewal_batcher_(loop, requester),
+      prefix_monitors_(loop, probes),
       supervisor_({loop, roster, requester, probes, transport.get_local_node().asn,
-                   &count_receiver_, &renewal_batcher_},
+                   &count_receiver_, &renewal_batcher_, &prefix_monitors_},
                   transport, log, catalog_, store_.get_settings_versions(),
                   [this] {
                     alerts_.schedule_replies();

@@ -113,6 +113,7 @@ class IncidentService {
   const IncidentCatalog& catalog_ = store_.get_catalog();
   CountReceiver count_receiver_;
   RenewalBatcher renewal_batcher_;
+  PrefixMonitorPool prefix_monitors_;
   IncidentSupervisor supervisor_;
   DetectorHolds detector_holds_;
   IncidentContext context_;

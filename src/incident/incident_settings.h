@@ -64,7 +64,10 @@ struct IncidentSettings {
   // From the manager's settings for the longest prefix that contains the destination.
   std::optional<PacketRate> capacity;
   std::optional<BitRate> link_capacity;  // Compare it with compute_line_rate().
-  std::vector<Prefix> exempt_sources;    // Sorted, disjoint, and of the destination's family.
+  // Present with `capacity` and with `link_capacity`.
+  std::optional<CapacityScope> capacity_scope;
+  std::optional<CapacityScope> link_capacity_scope;
+  std::vector<Prefix> exempt_sources;  // Sorted, disjoint, and of the destination's family.
   wire::RequesterMode mode = wire::REQUESTER_MODE_AUTOMATIC;
   wire::VerdictPolicy verdict_policy = wire::VERDICT_POLICY_STRICT;
   std::optional<ScrubberSettings> scrubber;
@@ -75,6 +78,13 @@ struct IncidentSettings {
   MemberScope members;
   // True if this replica has a record with the id, whether open or closed.
   std::function<bool(const std::string& id)> is_known_id = [](const auto&) { return false; };
+
+  // Returns the traffic that the incident's rules may match.
+  TrafficFilter get_limitable_filter() const {
+    TrafficFilter limitable = filter;
+    limitable.pattern.excluded_sources = exempt_sources;
+    return limitable;
+  }
 };
 
 }  // namespace bifrost

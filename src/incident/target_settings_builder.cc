@@ -111,6 +111,26 @@ TrafficRate TargetSettingsBuilder::sum_scrubbed_rates(const IncidentRecord& targ
   return sum;
 }
 
+std::optional<CapacityScope> TargetSettingsBuilder::build_capacity_scope(
+    const IncidentRecord& target, const std::optional<Prefix>& prefix) const {
+  if (!prefix) return std::nullopt;
+  CapacityScope scope{*prefix};
+  for (const IncidentRecord* other : catalog_.get_targets()) {
+    if (!prefix->contains(other->filter.destination) ||
+        intersects_by_vector(other->filter, target.filter))
+      continue;
+    scope.has_other_targets = true;
+    const IncidentReplica* replica = find_replica(other->id);
+    if (replica == nullptr) continue;
+    const wire::IncidentFindings& findings = replica->get_reported_findings();
+    const PacketRate rate{std::max(0.0, findings.offered_pps() - findings.delivered_pps())};
+    const BitRate bit_rate{std::max(0.0, findings.offered_bps() - findings.delivered_bps())};
+    scope.dropped_rate.pps += rate.pps;
+    scope.dropped_line_rate.bps += compute_line_rate(rate, bit_rate).bps;
+  }
+  return scope;
+}
+
 IncidentSettings TargetSettingsBuilder::build_settings(const IncidentRecord& incident) const {
   PrefixSettings prefix = resolve_prefix_settings(prefix_settings_, incident.filter.destination);
   MemberScope members{incident.sole_member};
@@ -156,6 +176,8 @@ IncidentSettings TargetSettingsBuilder::build_settings(const IncidentRecord& inc
           .enclosing_signatures = std::move(enclosing_signatures),
           .capacity = prefix.capacity,
           .link_capacity = prefix.link_capacity,
+          .capacity_scope = build_capacity_scope(incident, prefix.capacity_prefix),
+          .link_capacity_scope = build_capacity_scope(incident, prefix.link_capacity_prefix),
           .exempt_sources = std::move(prefix.exempt_sources),
           .mode = prefix.mode.value_or(wire::REQUESTER_MODE_AUTOMATIC),
           .verdict_policy = prefix.verdict_policy.value_or(verdict_policy_),

@@ -37,6 +37,8 @@ class TargetSettingsBuilder {
   std::vector<Prefix> list_hosts(const IncidentRecord& target) const;
   // Of the other targets that are redirected to the scrubber at `link`.
   TrafficRate sum_scrubbed_rates(const IncidentRecord& target, const LinkId& link) const;
+  std::optional<CapacityScope> build_capacity_scope(const IncidentRecord& target,
+                                                    const std::optional<Prefix>& prefix) const;
   bool has_operator_settings(const IncidentRecord& aggregate) const;
 
   const Clock& clock_;

@@ -48,6 +48,20 @@ double sum_other_flood_pps(const VictimLoad& load, Vector vector) {
   return sum_pps;
 }
 
+// Returns what the `outside` traffic takes of the capacity `total`: at least `normal`, and all of
+// its surplus, unless other incidents limit that. It then gets its share beside the incident's
+// `own` flood. `get_rate` returns the outside traffic of a LoadScope, in the unit of the other
+// values.
+template <typename RateFunction>
+double reserve_outside_traffic(const OutsideTraffic* outside, double total, double normal,
+                               double own, RateFunction get_rate) {
+  if (outside == nullptr) return normal;
+  if (!outside->has_targets) return std::max(normal, get_rate(LoadScope::kDelivered));
+  const double surplus = std::max(0.0, get_rate(LoadScope::kOffered) - normal);
+  const double share = std::max(0.0, total - normal) * surplus / std::max(1.0, surplus + own);
+  return std::max(normal, std::min(get_rate(LoadScope::kDelivered), normal + share));
+}
+
 }  // namespace
 
 FloodFigures share_capacity(FloodFigures figures, const VictimCapacity& capacity,
@@ -69,16 +83,18 @@ FloodFigures share_capacity(FloodFigures figures, const VictimCapacity& capacity
     if (each == vector) unlimited_vector_pps = rate.pps;
   }
   const InseparableLoad inseparable = sum_inseparable_load(load, groups, group);
-  const double flood_pps =
-      std::max(kMinFloodPps, std::max(figures.flood_pps - unlimited.pps, load.limited_peak_pps) -
-                                 figures.signature_pps - idle_peak_pps);
+  // Rules whose filters intersect count only once in the sum of all, so the difference can be low.
+  const double limited_pps = std::max(
+      std::max(figures.flood_pps - unlimited.pps, load.limited_peak_pps) - figures.signature_pps,
+      load.inseparable_signature_pps);
+  const double flood_pps = std::max(kMinFloodPps, limited_pps - idle_peak_pps);
   const LinkLoads no_loads;
   const auto found_loads = load.link_loads.find(group.filter);
   const LinkLoads& link_loads =
       found_loads == load.link_loads.end() ? no_loads : found_loads->second;
-  // No probe counts the traffic outside the incident's filter, so it is taken to follow the
-  // clients.
-  unlimited += capacity.background * measure_client_growth(link_loads);
+  // The clients outside the incident's filter are taken to follow those inside it.
+  const double client_growth = measure_client_growth(link_loads);
+  unlimited.pps += capacity.background.pps * client_growth;
 
   const double limited_client_pps =
       std::max(0.0, group.ceiling_pps.value_or(0) / 2 - unlimited_vector_pps);
@@ -91,7 +107,12 @@ FloodFigures share_capacity(FloodFigures figures, const VictimCapacity& capacity
   if (capacity.has_packet_rate(group)) {
     // The rules of another vector leave their part unused if their links have no clients, or if
     // classes separate those.
-    const double shared_pps = used_fraction * capacity.packet_rate->pps - unlimited_vector_pps;
+    const double total_pps = used_fraction * capacity.packet_rate->pps - unlimited_vector_pps;
+    const auto get_pps = [&](LoadScope scope) { return capacity.get_outside_pps(vector, scope); };
+    const double shared_pps =
+        total_pps - reserve_outside_traffic(capacity.find_packet_traffic(vector), total_pps,
+                                            get_pps(LoadScope::kNormal) * client_growth, flood_pps,
+                                            get_pps);
     available_pps =
         std::max(shared_pps, vector_factor * (shared_pps - sum_other_flood_pps(load, vector)));
   } else if (const auto service = capacity.services.find(vector);
@@ -101,8 +122,13 @@ FloodFigures share_capacity(FloodFigures figures, const VictimCapacity& capacity
   }
   if (capacity.line_rate && inseparable.total.line_bps > 0 &&
       (available_pps || capacity.is_bounded_by_link(vector))) {
-    const double line_pps = (used_fraction * capacity.line_rate->bps - unlimited.line_bps) *
-                            inseparable.total.pps / inseparable.total.line_bps;
+    const double total_bps = used_fraction * capacity.line_rate->bps - unlimited.line_bps;
+    const auto get_bps = [&](LoadScope scope) { return capacity.get_outside_line_bps(scope); };
+    const double outside_bps = reserve_outside_traffic(capacity.find_link_traffic(), total_bps,
+                                                       get_bps(LoadScope::kNormal) * client_growth,
+                                                       inseparable.total.line_bps, get_bps);
+    const double line_pps =
+        (total_bps - outside_bps) * inseparable.total.pps / inseparable.total.line_bps;
     available_pps = std::min(available_pps.value_or(INFINITY), line_pps);
   }
   if (!available_pps) return figures;

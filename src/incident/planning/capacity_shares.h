@@ -11,18 +11,23 @@
 namespace bifrost {
 
 struct VictimLoad {
-  // By found group, before the limits. Empty unless a capacity or the gate needs them.
+  // By found group: the sum of the links' peaks before the limits, by which the rules divide a
+  // capacity. Empty unless a capacity or the gate needs them.
   std::map<SampleSource, std::vector<TrafficRate>> group_rates;
   // Likewise, for the victim's own plain groups and the links with a ceiling.
   std::map<TrafficFilter, LinkLoads> link_loads;
+  // With the gate, by a group's filter: the latest time at which the load was not within its
+  // budget.
+  std::map<TrafficFilter, TimePoint> overload_times;
   // With the gate: the victim is within its budget if no link grows by more than these have.
   std::set<LimitKey> crowded_links;
   // What the victim receives from the groups and links that need no rule.
   std::map<Vector, TrafficRate> unlimited_rates;
   // All that it receives, behind the limits. Empty before the samples have been traced.
   std::map<Vector, double> delivered_pps;
-  double limited_peak_pps = 0;  // Of all leases.
-  double idle_peak_pps = 0;     // The part of that from leases without a current flood.
+  double limited_peak_pps = 0;           // Of all leases.
+  double inseparable_signature_pps = 0;  // The part of that from signatures that match clients.
+  double idle_peak_pps = 0;              // The part from leases without a current flood.
 };
 
 // Returns `figures` with the capacity that the rule of `group` divides by its link's part of the

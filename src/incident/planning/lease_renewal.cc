@@ -6,6 +6,7 @@
 #include "incident/planning/link_overrides.h"
 #include "incident/planning/observations.h"
 #include "incident/planning/rate_allocation.h"
+#include "incident/planning/verdict_policy.h"
 #include "incident/planning/verdicts.h"
 #include "packet/filter_algebra.h"
 
@@ -226,6 +227,10 @@ std::optional<DesiredLimit> keep_limit(const PlanInput& input, const Verdicts& v
              assessment->decision.retransmitted_pps > 0) {
     // Classes pass mostly clients, so every failed handshake counts.
     flood_time = std::max(flood_time, assessment->newest_incomplete_time);
+  }
+  if (assessment && count && !desired.is_manual) {
+    const TimePoint renewable_time = find_renewable_time(input, *assessment->group, key.link);
+    flood_time = std::min(flood_time, std::max(lease.flood_time, renewable_time));
   }
   if (desired.count && desired.count->counted_duration >= kMinComparableDuration) {
     pause.max_later_pps = std::max(pause.max_later_pps, desired.count->offered_pps);

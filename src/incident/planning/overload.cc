@@ -9,6 +9,13 @@ namespace {
 // A smaller part of the victim's traffic does not explain its overload.
 constexpr double kMinCauseFraction = 0.1;
 
+std::optional<double> measure_line_fraction(const PlanInput& input) {
+  const OutsideTraffic* outside = input.capacity.find_link_traffic();
+  if (outside == nullptr || outside->prefix_rate.pps == 0)
+    return input.capacity.get_line_fraction(input.delivered);
+  return outside->prefix_rate.line_bps / input.capacity.line_rate->bps;
+}
+
 std::optional<double> measure_capacity_fraction(const PlanInput& input) {
   const SampleStream& stream = *input.streams.front();
   std::map<TrafficFilter, double> vector_pps;
@@ -18,7 +25,7 @@ std::optional<double> measure_capacity_fraction(const PlanInput& input) {
     vector_pps[stream.found_groups[index].plain_filter] += pps;
     sampled_pps += pps;
   }
-  std::optional<double> fraction = input.capacity.get_line_fraction(input.delivered);
+  std::optional<double> fraction = measure_line_fraction(input);
   for (const TrafficGroup& group : stream.found_groups) {
     // The count is newer than the samples.
     const double current_pps =
@@ -64,7 +71,7 @@ Overload explain_overload(const PlanInput& input, const Verdicts& verdicts,
   const std::optional<double> fraction = measure_capacity_fraction(input);
   if (fraction < kSaturatedFraction) return {fraction};
   const SampleStream& stream = *input.streams.front();
-  const bool is_link_full = input.capacity.get_line_fraction(input.delivered) >= kSaturatedFraction;
+  const bool is_link_full = measure_line_fraction(input) >= kSaturatedFraction;
   std::map<wire::OverloadCause, double> loads;
   double traced_pps = 0;
   double total_load = 0;

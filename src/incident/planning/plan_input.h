@@ -28,6 +28,8 @@ struct PlanInput {
   TrafficRate delivered;                        // The victim's latest count.
   VictimLoad load;                              // plan_limits() derives it from the rest.
   const SampleStream* logged_stream = nullptr;  // Its round has just ended.
+  // The victim's probes now see all the traffic that its budget was learned from.
+  bool has_complete_load = false;
 };
 
 // A member can report thousands of entries, so no step for one entry iterates over all leases.

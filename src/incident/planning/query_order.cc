@@ -29,6 +29,24 @@ bool needs_all_links(std::span<const TrafficGroup> groups, std::span<const Traff
          may_be_usual_clients(group, rates[index].pps, kMaxSynsPerDelayedClient);
 }
 
+// Returns the indexes of the groups that `samples` do not show to be above their budget. The rules'
+// drops are of another interval. Without the victim's ceiling, the budget depends on the entries'
+// ceilings, which only the round returns.
+std::vector<size_t> list_spared_groups(const WeightedSamples& samples,
+                                       std::span<const TrafficGroup> groups,
+                                       const VictimCapacity& capacity) {
+  std::vector<TrafficRate> rates = measure_group_rates(groups, samples, {});
+  // A budget is for a whole second, and a shorter interval may hold a burst.
+  for (TrafficRate& rate : rates) rate = rate * std::min(1.0, to_seconds(samples.duration));
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    if (!groups[index].ceiling_pps ||
+        is_within_budget(get_budget_fraction(capacity, groups, rates, index, LoadScope::kOffered)))
+      indexes.push_back(index);
+  }
+  return indexes;
+}
+
 }  // namespace
 
 wire::LimitRequest build_query_order(const WeightedSamples& samples,
@@ -49,16 +67,13 @@ wire::LimitRequest build_query_order(const WeightedSamples& samples,
   }
   wire::LimitRequest request =
       encode_limit_request(samples, groups, bound_syn_class(figures, capacity));
-  // A budget is for a whole second, and a shorter interval may hold a burst.
-  std::vector<TrafficRate> second_rates;
-  for (const TrafficRate& rate : rates)
-    second_rates.push_back(rate * std::min(1.0, to_seconds(samples.duration)));
-  for (size_t index = 0; index < groups.size(); ++index) {
-    if (needs_all_links(groups, rates, index, policy) ||
-        (policy == wire::VERDICT_POLICY_GATED &&
-         is_within_budget(get_budget_fraction(capacity, groups, second_rates, index)))) {
+  if (policy == wire::VERDICT_POLICY_GATED) {
+    for (size_t index : list_spared_groups(samples, groups, capacity))
       remove_suspect_samples(samples, *request.mutable_groups(static_cast<int>(index)));
-    }
+  }
+  for (size_t index = 0; index < groups.size(); ++index) {
+    if (needs_all_links(groups, rates, index, policy))
+      remove_suspect_samples(samples, *request.mutable_groups(static_cast<int>(index)));
   }
   return request;
 }

@@ -32,9 +32,13 @@ TrafficByHost measure_unlimited_traffic(const AggregateObservations& input,
   const double pps_per_packet = get_pps_per_packet(std::array{&samples});
   TrafficByHost hosts;
   for (const auto& [key, attribution] : round.attributions) {
+    // The aggregate's budget says nothing about a host's.
+    const auto lacks_verdict = [&link = key.link](const wire::IncidentFindings::Entry& entry) {
+      return get_directed_link(entry) == link &&
+             entry.reason() != wire::VERDICT_REASON_WITHIN_BUDGET;
+    };
     if (key.kind != EntryKind::kIngress ||
-        std::ranges::count(input.findings.undecided_entries(), key.link,
-                           get_directed_link<wire::IncidentFindings::Entry>) > 0 ||
+        std::ranges::any_of(input.findings.undecided_entries(), lacks_verdict) ||
         input.has_override(key.link)) {
       continue;
     }

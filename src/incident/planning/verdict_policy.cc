@@ -1,6 +1,6 @@
 #include "incident/planning/verdict_policy.h"
 
-#include "incident/planning/victim_load.h"
+#include "incident/sampling/victim_monitor.h"
 
 namespace bifrost {
 namespace {
@@ -29,11 +29,29 @@ bool exceeds_service_capacity(const PlanInput& input, size_t group_index) {
              service->second.estimate_capacity_pps();
 }
 
+// Returns the latest time at which the load called for a rule for `group` on `link`.
+TimePoint get_overload_time(const PlanInput& input, const TrafficGroup& group,
+                            const DirectedLink& link) {
+  if (input.load.crowded_links.contains({link, group.filter})) return TimePoint::min();
+  const auto time = input.load.overload_times.find(group.filter);
+  return time == input.load.overload_times.end() ? TimePoint::max() : time->second;
+}
+
 }  // namespace
+
+TimePoint find_renewable_time(const PlanInput& input, const TrafficGroup& group,
+                              const DirectedLink& link) {
+  // Failed handshakes need no budget, and a rule or a gap may hide them.
+  const bool may_fail_handshakes =
+      group.uses_handshakes || (group.filter.vector == wire::VECTOR_TCP_SYN &&
+                                input.streams.front()->missing_outcome_duration > 0s);
+  return input.has_complete_load && !may_fail_handshakes ? get_overload_time(input, group, link)
+                                                         : TimePoint::max();
+}
 
 LimitDecision apply_verdict_policy(const PlanInput& input, const SampleStream& stream,
                                    const TrafficGroup& group, const DirectedLink& link,
-                                   LimitDecision decision) {
+                                   TimePoint sample_time, LimitDecision decision) {
   if (!decision.is_flood() || decision.reason == wire::VERDICT_REASON_HANDSHAKES_INCOMPLETE)
     return decision;
   // Only the victim's own samples show its load, and the other streams adopt its rate tests.
@@ -41,12 +59,13 @@ LimitDecision apply_verdict_policy(const PlanInput& input, const SampleStream& s
   const auto own = std::ranges::find(own_groups, group.filter, &TrafficGroup::filter);
   const bool is_gated = input.settings.verdict_policy == wire::VERDICT_POLICY_GATED;
   const bool may_be_crowd =
-      own != own_groups.end() && own->may_be_crowd && stream.source != SampleSource::kHistory &&
+      own != own_groups.end() &&
+      (own->may_be_crowd || (group.may_be_crowd && own->is_outside_flood)) &&
+      stream.source != SampleSource::kHistory &&
       !(is_gated && (has_unanswered_surplus(input, link, own - own_groups.begin()) ||
                      exceeds_service_capacity(input, own - own_groups.begin())));
-  const bool is_spared =
-      is_gated && (is_within_budget(find_budget_fraction(input, stream, group)) ||
-                   input.load.crowded_links.contains({link, group.filter}));
+  // An overload that ended before the samples were taken is no reason to limit them.
+  const bool is_spared = get_overload_time(input, group, link) < sample_time - kMaxSampledDuration;
   if (may_be_crowd && is_spared) {
     decision.verdict = wire::VERDICT_LEGITIMATE;
     decision.reason = wire::VERDICT_REASON_OUTSIDE_SIGNATURE;

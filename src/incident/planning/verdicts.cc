@@ -195,7 +195,8 @@ void assess_entry(const PlanInput& input, const LeaseIndex& lease_index, Verdict
       assessment.decision.verdict = wire::VERDICT_UNDECIDED;
       assessment.decision.reason = wire::VERDICT_REASON_TOO_FEW_LABELS;
     }
-    assessment.decision = apply_verdict_policy(input, stream, group, link, assessment.decision);
+    assessment.decision = apply_verdict_policy(
+        input, stream, group, link, evidence.samples.get_oldest_time(), assessment.decision);
     if (assessment.decision.is_flood() && entry.confirmation.grade == wire::EVIDENCE_GRADE_FLOW) {
       assessment.decision.verdict = wire::VERDICT_UNDECIDED;
       assessment.decision.reason = wire::VERDICT_REASON_SUSPECT;

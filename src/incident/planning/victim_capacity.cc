@@ -43,7 +43,28 @@ double sum_packet_load(std::span<const TrafficGroup> groups, std::span<const Tra
   return sum_pps;
 }
 
+// Returns the load as a multiple of the declared capacity, if it alone shows whether the victim can
+// serve the group.
+std::optional<double> get_single_capacity_fraction(const VictimCapacity& capacity,
+                                                   const TrafficGroup& group, TrafficRate rate,
+                                                   std::optional<double> fraction) {
+  const Vector vector = group.plain_filter.vector;
+  if (capacity.line_rate && !capacity.loads_service(vector)) return fraction;
+  const TrafficRate normal = capacity.sum_normal_traffic();
+  if (!capacity.has_packet_rate(group) || normal.pps == 0) return std::nullopt;
+  // The link carries at least `packet_rate` packets of the normal size.
+  return std::max(*fraction, get_equivalent_pps(rate, normal) / capacity.packet_rate->pps);
+}
+
 }  // namespace
+
+void add_packet_rate(const ObservedPacket& packet, RatesByVector& rates) {
+  const auto rate = TrafficRate::from_packets(packet.weight_pps, packet.input.get_packet_size());
+  for (int vector = 0; vector < wire::Vector_ARRAYSIZE; ++vector) {
+    if (matches_vector(packet.input, static_cast<Vector>(vector)))
+      rates[static_cast<Vector>(vector)] += rate;
+  }
+}
 
 bool VictimCapacity::has_packet_rate(const TrafficGroup& group) const {
   return packet_rate && (group.ceiling_pps.value_or(0) - kCeilingMarginPps) / 2 < packet_rate->pps;
@@ -63,9 +84,49 @@ bool VictimCapacity::is_bounded_by_link(Vector vector) const {
          get_vector_rate(normal_rates, vector).pps >= kMinVectorFraction * sum_normal_traffic().pps;
 }
 
-std::optional<double> VictimCapacity::get_line_fraction(TrafficRate rate) const {
+const OutsideTraffic* VictimCapacity::find_link_traffic() const {
+  if (!line_rate || !link_traffic) return nullptr;
+  const TrafficRate normal = get_vector_rate(normal_rates, wire::VECTOR_ANY) +
+                             get_vector_rate(link_traffic->normal_rates, wire::VECTOR_ANY);
+  return normal.line_bps <= line_rate->bps ? &*link_traffic : nullptr;
+}
+
+const OutsideTraffic* VictimCapacity::find_packet_traffic(Vector vector) const {
+  if (!packet_rate || !packet_traffic) return nullptr;
+  const TrafficRate normal =
+      get_vector_rate(normal_rates, vector) + get_vector_rate(packet_traffic->normal_rates, vector);
+  return normal.pps <= packet_rate->pps ? &*packet_traffic : nullptr;
+}
+
+double VictimCapacity::get_outside_line_bps(LoadScope scope) const {
+  const OutsideTraffic* outside = find_link_traffic();
+  if (outside == nullptr) return background.line_bps;
+  if (scope == LoadScope::kNormal) {
+    return std::max(background.line_bps,
+                    get_vector_rate(outside->normal_rates, wire::VECTOR_ANY).line_bps);
+  }
+  return get_vector_rate(outside->delivered_rates, wire::VECTOR_ANY).line_bps +
+         (scope == LoadScope::kOffered ? outside->dropped.line_bps : 0);
+}
+
+double VictimCapacity::get_outside_pps(Vector vector, LoadScope scope) const {
+  const OutsideTraffic* outside = find_packet_traffic(vector);
+  const double background_pps = get_vector_rate(background_rates, vector).pps;
+  if (outside == nullptr) return background_pps;
+  if (scope == LoadScope::kNormal)
+    return std::max(background_pps, get_vector_rate(outside->normal_rates, vector).pps);
+  const auto sum_other_vectors = [&](const RatesByVector& rates) {
+    return get_vector_rate(rates, wire::VECTOR_ANY).pps - get_vector_rate(rates, vector).pps;
+  };
+  const double other_flood_pps = sum_other_vectors(outside->delivered_rates) -
+                                 2 * sum_other_vectors(outside->normal_rates) - kCeilingMarginPps;
+  return get_vector_rate(outside->delivered_rates, vector).pps + std::max(0.0, other_flood_pps) +
+         (scope == LoadScope::kOffered ? outside->dropped.pps : 0);
+}
+
+std::optional<double> VictimCapacity::get_line_fraction(TrafficRate rate, LoadScope scope) const {
   if (!line_rate) return std::nullopt;
-  return (rate + background).line_bps / line_rate->bps;
+  return (rate.line_bps + get_outside_line_bps(scope)) / line_rate->bps;
 }
 
 std::optional<double> VictimCapacity::get_packet_fraction(const TrafficGroup& group,
@@ -78,20 +139,21 @@ std::optional<double> VictimCapacity::get_packet_fraction(const TrafficGroup& gr
 
 void VictimCapacity::apply_profile(const VictimProfile& profile, const TrafficFilter& filter) {
   peak_syn_answer_pps = profile.peak_answered_pps;
-  background = {};
   normal_rates.clear();
   background_rates.clear();
   std::map<std::optional<uint16_t>, double> udp_port_pps;
   for (const ObservedPacket& packet : profile.normal.packets) {
-    const auto rate = TrafficRate::from_packets(packet.weight_pps, packet.input.get_packet_size());
     const bool is_matched = packet.fits(filter);
-    if (!is_matched) background += rate;
-    for (int vector = 0; vector < wire::Vector_ARRAYSIZE; ++vector) {
-      if (matches_vector(packet.input, static_cast<Vector>(vector)))
-        (is_matched ? normal_rates : background_rates)[static_cast<Vector>(vector)] += rate;
-    }
+    add_packet_rate(packet, is_matched ? normal_rates : background_rates);
     if (is_matched && matches_vector(packet.input, wire::VECTOR_UDP))
-      udp_port_pps[packet.input.get_destination_port()] += rate.pps;
+      udp_port_pps[packet.input.get_destination_port()] += packet.weight_pps;
+  }
+  background = get_vector_rate(background_rates, wire::VECTOR_ANY);
+  fallback_ceilings_pps.clear();
+  has_recent_profile |= profile.normal.is_recent;
+  if (profile.normal.ceilings_pps) {
+    for (int vector = 0; vector < wire::Vector_ARRAYSIZE; ++vector)
+      fallback_ceilings_pps[static_cast<Vector>(vector)] = (*profile.normal.ceilings_pps)[vector];
   }
   has_udp_service = std::ranges::any_of(udp_port_pps, [&](const auto& element) {
     return 2 * element.second > normal_rates.at(wire::VECTOR_UDP).pps;
@@ -122,7 +184,7 @@ std::vector<TrafficRate> measure_group_rates(std::span<const TrafficGroup> group
 std::optional<double> get_budget_fraction(const VictimCapacity& capacity,
                                           std::span<const TrafficGroup> groups,
                                           std::span<const TrafficRate> rates, size_t index,
-                                          double client_growth) {
+                                          LoadScope scope, double client_growth) {
   const TrafficGroup& group = groups[index];
   const Vector vector = group.plain_filter.vector;
   const auto is_any = [](const TrafficGroup&) { return true; };
@@ -130,11 +192,12 @@ std::optional<double> get_budget_fraction(const VictimCapacity& capacity,
     return each.plain_filter == group.plain_filter;
   });
   const TrafficRate total_rate = sum_group_rates(groups, rates, is_any);
-  const std::optional<double> line_fraction = capacity.get_line_fraction(total_rate);
+  const std::optional<double> line_fraction = capacity.get_line_fraction(total_rate, scope);
   std::optional<double> packet_fraction;
   if (capacity.has_packet_rate(group)) {
     packet_fraction =
-        capacity.get_packet_fraction(group, sum_packet_load(groups, rates, group, is_any));
+        capacity.get_packet_fraction(group, sum_packet_load(groups, rates, group, is_any) +
+                                                capacity.get_outside_pps(vector, scope));
   } else if (const auto service = capacity.services.find(vector);
              service != capacity.services.end()) {
     packet_fraction = vector_rate.pps / service->second.get_budget_pps();
@@ -143,13 +206,23 @@ std::optional<double> get_budget_fraction(const VictimCapacity& capacity,
   // One capacity does not bound the other, but an inseparable group's rule would pass it anyway.
   const bool is_passed = packet_fraction || (line_fraction && capacity.is_bounded_by_link(vector));
   if (is_separable(group) ? line_fraction && packet_fraction : is_passed) return fraction;
-  if (!group.ceiling_pps) return std::nullopt;
+  std::optional<double> ceiling_pps = group.ceiling_pps;
+  if (scope != LoadScope::kNormal) {
+    if (const auto declared = get_single_capacity_fraction(capacity, group, vector_rate, fraction))
+      return declared;
+    if (const auto fallback = capacity.fallback_ceilings_pps.find(vector);
+        (!ceiling_pps || capacity.has_recent_profile) &&
+        fallback != capacity.fallback_ceilings_pps.end()) {
+      ceiling_pps = std::min(fallback->second, ceiling_pps.value_or(INFINITY));
+    }
+  }
+  if (!ceiling_pps) return std::nullopt;
   // A ceiling also covers the vector's ports that the incident lacks.
   const TrafficRate other_ports = get_vector_rate(capacity.background_rates, vector);
   double ceiling_fraction =
       get_equivalent_pps(vector_rate + other_ports,
                          get_vector_rate(capacity.normal_rates, vector) + other_ports) /
-      std::max(1.0, *group.ceiling_pps);
+      std::max(1.0, *ceiling_pps);
   // A rare vector can rise by far more than the crowd does, as when many connections begin at once.
   const bool shares_budget =
       client_growth > 1 ? !capacity.loads_service(vector) : capacity.is_bounded_by_link(vector);

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "common/protocol_limits.h"
+#include "incident/planning/gate_load.h"
 #include "incident/planning/observations.h"
 #include "packet/filter_algebra.h"
 
@@ -147,15 +148,15 @@ double measure_main_vector_growth(const PlanInput& input) {
 
 // The links with the highest growth get rules first, until the rest fit into the budget.
 void find_crowded_links(const PlanInput& input, size_t index, const LinkLoads& loads,
-                        VictimLoad& load) {
+                        std::span<const LoadSnapshot> snapshots, VictimLoad& load) {
   const std::vector<TrafficGroup>& groups = input.streams.front()->found_groups;
   const TrafficGroup& group = groups[index];
   const double own_growth = measure_crowd_growth(group, loads);
   // If the whole load fits, no link needs a rule. SYNs also grow because a flood makes clients
   // retransmit.
-  if (group.plain_filter.vector != wire::VECTOR_TCP_SYN &&
-      is_within_budget(get_budget_fraction(
-          input.capacity, groups, load.group_rates.at(SampleSource::kVictim), index, own_growth))) {
+  if (group.plain_filter.vector != wire::VECTOR_TCP_SYN && own_growth > 1 &&
+      find_overload_time(input.capacity, groups, snapshots, index, own_growth) <
+          input.now - kRetentionWindow) {
     for (const DirectedLink& link : loads | std::views::keys)
       load.crowded_links.insert({link, group.filter});
     return;
@@ -168,7 +169,7 @@ void find_crowded_links(const PlanInput& input, size_t index, const LinkLoads& l
   const auto end = std::ranges::partition_point(links, [&](const auto& element) {
     return is_within_budget(get_budget_fraction(input.capacity, groups,
                                                 cap_group_rates(groups, load, element.first), index,
-                                                client_growth));
+                                                LoadScope::kDelivered, client_growth));
   });
   for (const DirectedLink& link : std::ranges::subrange(links.begin(), end) | std::views::values)
     load.crowded_links.insert({link, group.filter});
@@ -199,8 +200,8 @@ void find_served_links(const PlanInput& input, size_t index, const LinkLoads& lo
     max_growth = std::max(max_growth, link_load->second.get_growth());
   }
   const std::vector<TrafficRate> rates = cap_group_rates(stream.found_groups, load, max_growth);
-  if (input.capacity.get_line_fraction(
-          std::accumulate(rates.begin(), rates.end(), TrafficRate{})) >= kSaturatedFraction) {
+  if (input.capacity.get_line_fraction(std::accumulate(rates.begin(), rates.end(), TrafficRate{}),
+                                       LoadScope::kDelivered) >= kSaturatedFraction) {
     return;
   }
   for (const DirectedLink& link : links) load.crowded_links.insert({link, group.filter});
@@ -242,14 +243,25 @@ void measure_unlimited_traffic(const PlanInput& input, VictimLoad& load) {
   }
 }
 
-}  // namespace
-
-// Returns the part of the link's count that is not transit. A rule distorts the samples that show
-// it.
-double get_entering_fraction(const PlanInput& input, const DirectedLink& link,
-                             const TrafficFilter& filter) {
-  return input.leases.find_link_leases(link).empty() ? get_own_fraction(input, link, filter) : 1;
+// Sets `overload_times` and `crowded_links`.
+void evaluate_gate(const PlanInput& input, VictimLoad& load) {
+  for (const SampleStream* stream : input.streams) {
+    const std::vector<TrafficGroup>& groups = stream->found_groups;
+    const std::vector<LoadSnapshot> snapshots = measure_load_snapshots(input, *stream);
+    for (size_t index = 0; index < groups.size() && !snapshots.empty(); ++index) {
+      if (groups[index].is_proven) continue;
+      const TimePoint time = find_overload_time(input.capacity, groups, snapshots, index);
+      TimePoint& latest = load.overload_times.try_emplace(groups[index].filter, time).first->second;
+      latest = std::max(latest, time);
+      const auto loads = load.link_loads.find(groups[index].filter);
+      if (stream != input.streams.front() || loads == load.link_loads.end()) continue;
+      find_crowded_links(input, index, loads->second, snapshots, load);
+      find_served_links(input, index, loads->second, load);
+    }
+  }
 }
+
+}  // namespace
 
 double measure_mean_size(const SampleSet& set) {
   double size = 0;
@@ -266,15 +278,15 @@ VictimLoad measure_victim_load(const PlanInput& input) {
   if (has_capacity || is_gated) {
     for (const SampleStream* stream : input.streams) measure_group_loads(input, *stream, load);
   }
-  const std::vector<TrafficGroup>& groups = input.streams.front()->found_groups;
-  for (size_t index = 0; is_gated && index < groups.size(); ++index) {
-    const auto loads = load.link_loads.find(groups[index].filter);
-    if (loads == load.link_loads.end() || groups[index].is_proven) continue;
-    find_crowded_links(input, index, loads->second, load);
-    find_served_links(input, index, loads->second, load);
-  }
+  if (is_gated) evaluate_gate(input, load);
   if (has_capacity) measure_unlimited_traffic(input, load);
   load.limited_peak_pps = input.leases.sum_peak_pps();
+  const std::vector<TrafficGroup>& groups = input.streams.front()->found_groups;
+  load.inseparable_signature_pps = input.leases.sum_peak_pps([&](const LeaseKey& key) {
+    const auto group = std::ranges::find(groups, key.rule, &TrafficGroup::filter);
+    return group != groups.end() && group->is_signature && !is_separable(*group) &&
+           !group->is_overlapped;
+  });
   std::set<LimitKey> idle_keys;
   for (const auto& [key, lease] : input.leases.get_leases()) {
     if (is_idle(lease, input.now)) idle_keys.insert({key.link, key.rule});
@@ -295,8 +307,10 @@ std::optional<double> find_budget_fraction(const PlanInput& input, const SampleS
                                            const TrafficGroup& group) {
   const auto rates = input.load.group_rates.find(stream.source);
   if (rates == input.load.group_rates.end()) return std::nullopt;
-  return get_budget_fraction(input.capacity, stream.found_groups, rates->second,
-                             &group - stream.found_groups.data());
+  const bool is_gated = input.settings.verdict_policy == wire::VERDICT_POLICY_GATED;
+  return get_budget_fraction(
+      input.capacity, stream.found_groups, rates->second, &group - stream.found_groups.data(),
+      is_gated && group.ceiling_pps ? LoadScope::kOffered : LoadScope::kNormal);
 }
 
 TrafficRate get_delivered_rate(const ConfirmedEntry& entry, size_t group_index) {

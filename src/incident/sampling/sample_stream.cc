@@ -214,6 +214,7 @@ void SampleStream::adopt_rate_tests(const SampleStream& victim, bool is_complete
       // Without ceilings, the victim knows only whether labels show a flood.
       group.is_outside_flood =
           own->is_outside_flood || (group.is_outside_flood && !group.ceiling_pps);
+      group.may_be_crowd = own->may_be_crowd;
       if (own->is_outside_flood) group.surplus_pps = own->surplus_pps;
     } else if (group.ceiling_pps && is_complete && !victim.groups.empty()) {
       group.is_outside_flood = true;

@@ -242,11 +242,13 @@ wire::SampleRequest VictimMonitor::build_request(size_t max_sample_count) const 
   *request.mutable_filter() = to_wire(request_.filter);
   request.set_after_ns(start_time_.time_since_epoch().count());
   request.set_before_ns(end_time_.time_since_epoch().count());
+  request.set_is_passive(request_.is_passive);
   if (max_sample_count == 0) return request;
   request.set_max_count(max_sample_count);
+  if (!request_.end_time && request_.needs_profile) request.set_max_profile_count(kMaxProfileCount);
+  if (request_.is_passive) return request;
   request.set_max_handshake_count(max_sample_count);
   if (!request_.end_time) {
-    request.set_max_profile_count(kMaxProfileCount);
     request.set_max_verified_source_count(kMaxVerifiedSourceCount);
     request.set_handshakes_after_ns(get_handshake_start().time_since_epoch().count());
   }

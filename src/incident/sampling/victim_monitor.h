@@ -34,6 +34,9 @@ struct MeasurementRequest {
   std::set<LinkId> limited_outbound_links;
   // Also asks every inbound probe, at most once a second, for a flood that the member filters.
   bool checks_inbound = true;
+  // The request belongs to no incident, so it needs no handshakes and freezes no learning.
+  bool is_passive = false;
+  bool needs_profile = true;
 };
 
 class VictimMonitor {

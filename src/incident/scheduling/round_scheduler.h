@@ -12,6 +12,7 @@
 namespace bifrost {
 
 class CountReceiver;
+class PrefixMonitorPool;
 
 struct DriverEnvironment {
   EventLoop& loop;
@@ -19,8 +20,9 @@ struct DriverEnvironment {
   Requester& requester;
   ProbeClient& probes;
   Asn local_asn;
-  CountReceiver* count_receiver = nullptr;  // Null: counts are polled.
-  Requester* renewal_batcher = nullptr;     // Null: each renewal is an order of its own.
+  CountReceiver* count_receiver = nullptr;       // Null: counts are polled.
+  Requester* renewal_batcher = nullptr;          // Null: each renewal is an order of its own.
+  PrefixMonitorPool* prefix_monitors = nullptr;  // Null: only normal rates show other traffic.
 };
 
 class RoundScheduler {

@@ -50,7 +50,18 @@ TEST_P(GeneratedVictimTest, MeetsAllGoalsWithTheGate) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, GeneratedVictimTest,
-                         testing::Values(31, 38, 1067, 1120, 1200, 5134, 6046, 6164, 6207));
+                         testing::Values(31, 38, 70, 1067, 1120, 1126, 1200, 5099, 5134, 6046, 6164,
+                                         6207));
+
+// A crowd outside the alert's vector loads the link too, and leaves less of it to the flood's rule.
+TEST(VictimTest, RuleLeavesTheLinkToACrowdOutsideTheIncident) {
+  expect_all_goals(lab::generate_mixed_victim_case(77026), "gated");
+}
+
+// The service doubles the victim's UDP packets, and only `capacity_bps` is declared.
+TEST(VictimTest, NewServiceWithinTheDeclaredLinkCapacityGetsNoRule) {
+  expect_all_goals(lab::generate_mixed_victim_case(77068), "gated");
+}
 
 // The victim's link could carry this random UDP flood, which resembles its calls.
 TEST(VictimTest, KnownIssueRuleWithoutACapacityHarmsAVictimThatCouldServeTheFlood) {
