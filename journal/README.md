@@ -12,6 +12,7 @@ at its time; [docs/](../docs/architecture.md) describes the present. A supersede
 - [rule-estimates](rule-estimates.md): Why rules were too loose or too wide, and small copies of the clients.
 - [signatures](signatures.md): Finding header values that only the flood has.
 - [flow-labels](flow-labels.md): Proving samples by what the victim sends.
+- [gate-load](gate-load.md): The load that the gate compares with the budget.
 - [verdict-gate](verdict-gate.md): The budget, the victim's capacity, and rules that await an order.
 - [handshakes](handshakes.md): Joining SYNs with their ACKs under a flood.
 - [ceilings](ceilings.md): The rate that normal traffic stays under.

@@ -123,6 +123,10 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Signatures and verdicts
 
+- [A saturated victim was within its budget](bug-gate-load-omits-traffic.md)
+- [Innocent links were limited for good within the budget](bug-gate-load-counts-twice.md)
+- [Missing data turned the gate off, or kept it shut](bug-missing-data-disables-gate.md)
+- [A crowd beside a signature was limited from a limited link's samples](bug-link-samples-lose-crowd-flag.md)
 - [A burst of clients was limited as a flood pulse](bug-client-burst-limited-as-pulse.md)
 - [A burst of connections to another port was a signature](bug-connection-burst-is-signature.md)
 - [A client's constant polls were limited](bug-constant-polls-limited.md)
@@ -158,6 +162,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Rates and shares
 
+- [Intersecting signatures passed more than the capacity](bug-intersecting-signatures-exceed-capacity.md)
 - [An alert with a port counted other ports' handshakes](bug-answer-rate-of-other-ports.md)
 - [A held mirror made a plain rule pass the whole flood](bug-backlog-inflates-capacity.md)
 - [The clients' rate omitted links without answers](bug-client-rate-omits-other-links.md)
