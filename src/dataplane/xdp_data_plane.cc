@@ -28,7 +28,7 @@ void XdpDataPlane::connect_limiter() {
         if (!limiter_) {
           BIFROST_ASSIGN(limiter_, XdpLimiter::create(config_));
         }
-        return limiter_->attach_links();
+        return attach_links();
       },
       [this](const Result<>& result) { result ? on_change_({}) : handle_outage(result.error()); });
 }
@@ -39,9 +39,16 @@ void XdpDataPlane::set_links(std::map<LinkId, XdpLink> links) {
       [this, links = std::move(links)]() -> Result<> {
         config_.links = links;
         if (!limiter_) return make_error(ErrorCode::kUnavailable, "the programs are not loaded");
-        return limiter_->set_links(links).and_then([&] { return limiter_->attach_links(); });
+        return limiter_->set_links(links).and_then([&] { return attach_links(); });
       },
       [this](const Result<>& result) { result ? on_change_({}) : handle_outage(result.error()); });
+}
+
+// An unavailable back end receives no removal, so a revoked rule would last until its expiry. The
+// listing removes the rules of the hooks that are lost, and the others keep the back end available.
+Result<> XdpDataPlane::attach_links() {
+  Result<> result = limiter_->attach_links();
+  return limiter_->has_rules() ? Result<>() : result;
 }
 
 void XdpDataPlane::set_rule(const Rule& rule, Callback on_done) {
@@ -58,7 +65,7 @@ void XdpDataPlane::list_rules(ListCallback on_done) {
   const auto ended_counts = std::make_shared<DropCounts>();
   run_operation(
       [this, rules, warnings, ended_counts, now = loop_.now()]() -> Result<> {
-        BIFROST_TRY(limiter_->attach_links());
+        BIFROST_TRY(attach_links());
         *warnings = limiter_->list_warnings();
         BIFROST_ASSIGN(*rules, limiter_->list_rules(now));
         *ended_counts = limiter_->get_ended_drop_counts();

@@ -31,6 +31,7 @@ class XdpDataPlane final : public DataPlane {
   // Calls `work` on the background thread, and then `on_done` unless an outage came between.
   void run_operation(std::function<Result<>()> work, Callback on_done);
   void connect_limiter();
+  Result<> attach_links();  // Blocks.
   void handle_outage(const Error& cause);
 
   EventLoop& loop_;

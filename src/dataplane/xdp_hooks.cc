@@ -166,6 +166,30 @@ Result<std::set<uint32_t>> list_ingress_qdisc_interfaces() {
   return interface_indexes;
 }
 
+Result<std::map<uint32_t, uint32_t>> list_port_masters(const std::set<uint32_t>& master_indexes) {
+  std::map<uint32_t, uint32_t> masters;
+  BIFROST_TRY(dump_netlink_objects(
+      NETLINK_ROUTE,
+      [](nlmsghdr* request) {
+        request->nlmsg_type = RTM_GETLINK;
+        mnl_nlmsg_put_extra_header(request, sizeof(ifinfomsg));
+        mnl_attr_put_u32(request, IFLA_EXT_MASK, RTEXT_FILTER_SKIP_STATS);
+      },
+      [&](const nlmsghdr* message) {
+        const uint32_t port = static_cast<ifinfomsg*>(mnl_nlmsg_get_payload(message))->ifi_index;
+        const auto read_master = [](const nlattr* attribute, void* output) {
+          if (mnl_attr_get_type(attribute) == IFLA_MASTER)
+            *static_cast<uint32_t*>(output) = mnl_attr_get_u32(attribute);
+          return MNL_CB_OK;
+        };
+        uint32_t master = 0;
+        mnl_attr_parse(message, sizeof(ifinfomsg), read_master, &master);
+        if (master_indexes.contains(master) && !master_indexes.contains(port))
+          masters[port] = master;
+      }));
+  return masters;
+}
+
 Result<> check_egress_hook(uint32_t interface_index,
                            const std::set<uint32_t>& ingress_qdisc_interfaces) {
   if (ingress_qdisc_interfaces.contains(interface_index)) {

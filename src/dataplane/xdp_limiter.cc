@@ -1,5 +1,6 @@
 #include "dataplane/xdp_limiter.h"
 
+#include <net/if.h>
 #include <spdlog/spdlog.h>
 
 #include "common/metrics.h"
@@ -35,6 +36,7 @@ Result<std::unique_ptr<XdpLimiter>> XdpLimiter::create(const XdpConfig& config) 
       BIFROST_TRY(remove_pinned_rule(config.pin_directory, slot));
     }
   }
+  BIFROST_TRY(limiter->update_port_masters());
   BIFROST_ASSIGN(limiter->hooks_, XdpHooks::create(*limiter->program_, config.pin_directory));
   BIFROST_TRY(limiter->list_rules(SystemClock().now()));  // Attaches the restored rules' hooks.
   limiter->startup_drop_counts_ = std::exchange(limiter->ended_drop_counts_, {});
@@ -50,6 +52,16 @@ Result<> XdpLimiter::restore_rule(const Rule& rule, uint32_t slot) {
   BIFROST_ASSIGN(const uint32_t interface_index,
                  find_xdp_interface(link, get_hook(rule.match.direction)));
   return table_->set_rule(rule, slot, interface_index, link.vlan_id);
+}
+
+Result<> XdpLimiter::update_port_masters() {
+  if (config_.uses_tc_ingress) return {};
+  std::set<uint32_t> interface_indexes;
+  for (const auto& [id, link] : config_.links)
+    interface_indexes.insert(if_nametoindex(link.interface.c_str()));
+  interface_indexes.erase(0);
+  BIFROST_ASSIGN(const auto masters, list_port_masters(interface_indexes));
+  return program_->set_port_masters(masters);
 }
 
 BpfHook XdpLimiter::get_hook(Direction direction) const {
@@ -86,6 +98,7 @@ Result<> XdpLimiter::set_links(const std::map<LinkId, XdpLink>& links) {
 }
 
 Result<> XdpLimiter::attach_links() {
+  BIFROST_TRY(update_port_masters());
   Result<> outcome;
   bool has_attached_link = false;
   for (const auto& [id, link] : config_.links) {

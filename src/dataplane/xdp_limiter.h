@@ -18,6 +18,7 @@ class XdpLimiter {
   Result<> remove_rule(const RuleMatch& match);
   // Removes the rules that have expired at `now` or whose hook cannot be attached again.
   Result<std::vector<Rule>> list_rules(TimePoint now);
+  bool has_rules() const { return !table_->get_entries().empty(); }
   // Of the rules that the last listing removed.
   const DropCounts& get_ended_drop_counts() const { return ended_drop_counts_; }
 
@@ -33,6 +34,7 @@ class XdpLimiter {
 
  private:
   Result<> restore_rule(const Rule& rule, uint32_t slot);
+  Result<> update_port_masters();
   BpfHook get_hook(Direction direction) const;
   Result<XdpLink> find_link(const LinkId& id) const;
   // Returns the index of the link's interface.

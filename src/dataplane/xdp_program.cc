@@ -3,6 +3,7 @@
 #include <bpf/libbpf.h>
 #include <sodium.h>
 
+#include <atomic>
 #include <numeric>
 #include <sstream>
 
@@ -111,6 +112,21 @@ int XdpProgram::get_program_descriptor(BpfHook hook) const {
 
 int XdpProgram::get_map_descriptor(const char* name) const {
   return bpf_object__find_map_fd_by_name(object_.get(), name);
+}
+
+Result<> XdpProgram::set_port_masters(const std::map<uint32_t, uint32_t>& masters) {
+  if (masters == port_masters_) return {};
+  const int descriptor = get_map_descriptor("port_masters");
+  std::erase_if(port_masters_, [&](const auto& entry) {
+    return !masters.contains(entry.first) && bpf_map_delete_elem(descriptor, &entry.first) == 0;
+  });
+  for (const auto& [port, master] : masters) {
+    if (bpf_map_update_elem(descriptor, &port, &master, BPF_ANY) != 0)
+      return make_system_error("write", "the ports of a bond");
+    port_masters_[port] = master;
+  }
+  std::atomic_ref(index_->port_count).store(port_masters_.size());
+  return {};
 }
 
 Result<uint64_t> XdpProgram::read_drop_count(uint32_t slot) const {

@@ -37,6 +37,10 @@ class XdpProgram {
     return {verified_sets_.get(), verified_set_count_};
   }
 
+  // The packets of each key of `masters` get the XDP rules of its value. Both are interface
+  // indexes.
+  Result<> set_port_masters(const std::map<uint32_t, uint32_t>& masters);
+
   Result<uint64_t> read_drop_count(uint32_t slot) const;
   Result<> reset_drop_count(uint32_t slot) const;
 
@@ -47,6 +51,7 @@ class XdpProgram {
 
   size_t slot_count_ = 0;
   size_t verified_set_count_ = 0;
+  std::map<uint32_t, uint32_t> port_masters_;
   std::shared_ptr<bpf_object> object_;
   std::shared_ptr<XdpIndex> index_;
   std::shared_ptr<XdpRule> rules_;

@@ -51,6 +51,7 @@ struct XdpIndex {
   __u64 padding[6];  // Only the clock's cache line is written by the programs.
   __u64 hash_keys[3];
   __u32 first_tuples[2][2];  // By is_outbound and is_ipv6.
+  __u32 port_count;          // Of the map port_masters.
   struct XdpTuple tuples[kXdpTupleArraySize] __attribute__((aligned(64)));
   struct XdpFilter filter;            // Of the rules' keys.
   __u16 chains[1 << kXdpChainOrder];  // The first link of the rules whose keys have this index.

@@ -15,6 +15,7 @@ enum {
   kSynStampShift = 26,  // A timestamp counts units of 67 ms and wraps after 9 years.
   kMinRetransmissionAge = 8,
   kMaxRetransmissionAge = 48,
+  kMaxPortCount = 4096,
   kInlineTupleCount = 32,
   kInlineLinkCount = 3,
   kStepsPerRound = 128,  // The verifier accepts two short loops, but not one long one.
@@ -37,6 +38,8 @@ DEFINE_MAP(drop_counts, BPF_MAP_TYPE_PERCPU_ARRAY, __u32, __u64, 1, 0);
 DEFINE_MAP(verified_sets, BPF_MAP_TYPE_ARRAY, __u32, struct XdpVerifiedSet, 1, BPF_F_MMAPABLE);
 DEFINE_MAP(syn_hash, BPF_MAP_TYPE_ARRAY, __u32, struct XdpSynHash, 1, 0);
 DEFINE_MAP(syn_lines, BPF_MAP_TYPE_ARRAY, __u32, union XdpSynLine, 1, BPF_F_MMAPABLE);
+// A bond runs its XDP program on its ports. This maps their indexes to that of the bond.
+DEFINE_MAP(port_masters, BPF_MAP_TYPE_HASH, __u32, __u32, kMaxPortCount, 0);
 struct XdpIndex rule_index;  // The whole map ".bss".
 
 // A packet, and its position in the index.
@@ -397,11 +400,18 @@ static __always_inline bool should_drop(const struct Frame* frame, __u32 interfa
   return outcome == kDrop;
 }
 
+static __always_inline __u32 get_link_interface(__u32 interface_index) {
+  if (READ_ONCE(rule_index.port_count) == 0) return interface_index;
+  const __u32* master_index = bpf_map_lookup_elem(&port_masters, &interface_index);
+  return master_index ? *master_index : interface_index;
+}
+
 SEC("xdp.frags")
 int bifrost_xdp(struct xdp_md* context) {
+  const __u32 interface_index = get_link_interface(context->ingress_ifindex);
   const struct Frame frame = {context, false, (void*)(long)context->data,
                               (void*)(long)context->data_end};
-  return should_drop(&frame, context->ingress_ifindex, false, 0) ? XDP_DROP : XDP_PASS;
+  return should_drop(&frame, interface_index, false, 0) ? XDP_DROP : XDP_PASS;
 }
 
 static __always_inline int classify_packet(struct __sk_buff* context, bool is_outbound) {

@@ -9,6 +9,8 @@
 #include <thread>
 
 #include "common/metrics.h"
+#include "dataplane/xdp_data_plane.h"
+#include "tests/support/simulated_loop.h"
 #include "tests/unit/dataplane/xdp_fixture.h"
 
 namespace bifrost {
@@ -69,6 +71,25 @@ class XdpLimiterTest : public XdpFixture {
 
   std::unique_ptr<XdpLimiter> limiter_;
 };
+
+TEST_F(XdpLimiterTest, RuleOnABondAppliesToItsCurrentPorts) {
+  if (!network_.run_script("ip link add bond0 type bond mode balance-xor"))
+    GTEST_SKIP() << "the kernel has no bonding driver";
+  const auto add_port = [&](const std::string& port) {
+    run_script(fmt::format("ip link set {0} down; ip link set {0} master bond0", port));
+  };
+  add_port("edge");
+  run_script("ip link set bond0 up");
+  config_.links = {{{"edge"}, {"bond0"}}};
+  restart_limiter();
+  ASSERT_EQ(get_refusal(make_strict_rule()), "");
+  EXPECT_EQ(count_delivered(), 5);
+  restart_limiter();
+  EXPECT_LE(count_delivered(), 5);
+  add_port("other");
+  ASSERT_TRUE(limiter_->attach_links());
+  EXPECT_LE(count_delivered("other-peer"), 5);
+}
 
 TEST_F(XdpLimiterTest, LimitsOnlyItsSourceMacsOnBothHooks) {
   PacketSpec last_peer = make_syn();
@@ -372,6 +393,26 @@ TEST_F(XdpLimiterTest, EarlierTcFilterEndsRuleOnlyIfItsProtocolCarriesIp) {
     EXPECT_EQ(get_refusal(make_strict_rule()).empty(), !carries_ip);
     run_script("tc filter del dev edge ingress prio 1");
   }
+}
+
+TEST_F(XdpLimiterTest, BackEndKeepsNoRuleWhenItBecomesUnavailable) {
+  config_.uses_tc_ingress = true;
+  config_.links.erase({"other"});
+  SimulatedLoop loop;
+  XdpDataPlane data_plane(loop, config_);
+  bool is_available = false;
+  data_plane.start([&](const Result<>& state) { is_available = state.has_value(); });
+  loop.run_for(10ms);
+  data_plane.set_rule(make_strict_rule(), [](const Result<>& result) { EXPECT_TRUE(result); });
+  loop.run_for(10ms);
+  ASSERT_EQ(count_delivered(), 5);
+  run_script("tc filter add dev edge ingress prio 1 bpf bytecode '1,6 0 0 0'");
+  for (int count = 0; count < 2 && is_available; ++count) {
+    data_plane.list_rules([](const std::vector<Rule>&) {});
+    loop.run_for(10ms);
+  }
+  EXPECT_FALSE(is_available);
+  EXPECT_EQ(count_delivered(), 20);
 }
 
 }  // namespace
