@@ -80,6 +80,7 @@ constexpr uint8_t kLaterFragmentBit = 0x02;
 constexpr uint8_t kFirstFragmentBit = 0x04;
 constexpr uint16_t kExtendedLengthFlag = 0x1000;
 constexpr size_t kMinLongNlriSize = 240;
+constexpr size_t kMaxTermCount = 5;
 
 std::string encode_octets(std::initializer_list<int> values) {
   return {values.begin(), values.end()};
@@ -179,8 +180,7 @@ std::string encode_equality(Component component, std::optional<uint16_t> value) 
   return value ? encode_component(component, {{kEqual, *value}}) : "";
 }
 
-// `values` is empty for no condition.
-std::string encode_values(Component component, const FieldSet& values, uint16_t max_value) {
+std::vector<FlowTerm> build_value_terms(const FieldSet& values, uint16_t max_value) {
   std::vector<FlowTerm> terms;
   for (const auto [min, max] : values) {
     const bool is_single = min == max;
@@ -189,7 +189,30 @@ std::string encode_values(Component component, const FieldSet& values, uint16_t 
       terms.push_back({is_single ? kEqual : uint8_t{kGreater | kEqual}, min, true});
     if (!is_single && max < max_value) terms.push_back({kLess | kEqual, max, !has_lower_bound});
   }
-  return encode_component(component, terms);
+  return terms;
+}
+
+// `values` is empty for no condition.
+std::string encode_values(Component component, const FieldSet& values, uint16_t max_value) {
+  return encode_component(component, build_value_terms(values, max_value));
+}
+
+// Returns one empty set for no condition.
+std::vector<FieldSet> partition_values(const FieldSet& values, uint16_t max_value) {
+  std::vector<FieldSet> parts(1);
+  for (const FieldRange& range : values) {
+    parts.back().push_back(range);
+    if (build_value_terms(parts.back(), max_value).size() <= kMaxTermCount) continue;
+    parts.back().pop_back();
+    parts.push_back({range});
+  }
+  return parts;
+}
+
+FieldSet get_included_protocols(const HeaderPattern& pattern) {
+  FieldSet excluded = {{UINT8_MAX + 1, UINT16_MAX}};
+  for (const uint8_t number : pattern.excluded_protocols) excluded.push_back({number, number});
+  return complement_ranges(normalize_ranges(excluded));
 }
 
 std::string encode_ports(Component component, std::optional<uint16_t> port, const FieldSet& ports) {
@@ -202,10 +225,7 @@ std::string encode_protocols(const TrafficFilter& filter) {
   if (filter.pattern.excluded_protocols.empty()) {
     return encode_equality(kProtocol, get_protocol(filter));
   }
-  FieldSet excluded = {{UINT8_MAX + 1, UINT16_MAX}};
-  for (const uint8_t number : filter.pattern.excluded_protocols)
-    excluded.push_back({number, number});
-  return encode_values(kProtocol, complement_ranges(normalize_ranges(excluded)), UINT8_MAX);
+  return encode_values(kProtocol, get_included_protocols(filter.pattern), UINT8_MAX);
 }
 
 std::optional<bool> get_fragment_condition(const TrafficFilter& filter) {
@@ -417,6 +437,35 @@ std::string encode_bgp_notification(const BgpNotification& notification) {
 int get_assumed_header_size(const TrafficFilter& filter) {
   if (!filter.destination.address.is_ipv6) return 20;
   return get_fragment_condition(filter) == true ? 48 : 40;
+}
+
+std::vector<TrafficFilter> partition_flow_filter(const TrafficFilter& filter) {
+  const HeaderPattern& pattern = filter.pattern;
+  std::vector<TrafficFilter> parts;
+  // Excluded protocols and ports exclude each other.
+  if (!pattern.excluded_protocols.empty()) {
+    for (const FieldSet& protocols : partition_values(get_included_protocols(pattern), UINT8_MAX)) {
+      std::vector<uint8_t>& excluded = parts.emplace_back(filter).pattern.excluded_protocols = {};
+      for (uint16_t number = 0; number <= UINT8_MAX; ++number) {
+        if (!contains_value(protocols, number)) excluded.push_back(number);
+      }
+    }
+    return parts;
+  }
+  const auto partition_ports = [](bool has_single_port, const FieldSet& ports) {
+    return has_single_port ? std::vector<FieldSet>{ports} : partition_values(ports, UINT16_MAX);
+  };
+  const bool has_source_port =
+      filter.source_port || get_vector_definition(filter.vector, false).source_port;
+  for (const FieldSet& source_ports : partition_ports(has_source_port, pattern.source_ports)) {
+    for (const FieldSet& destination_ports :
+         partition_ports(filter.destination_port.has_value(), pattern.destination_ports)) {
+      HeaderPattern& part = parts.emplace_back(filter).pattern;
+      part.source_ports = source_ports;
+      part.destination_ports = destination_ports;
+    }
+  }
+  return parts;
 }
 
 FlowNlri encode_flow_nlri(const TrafficFilter& filter, const std::optional<Prefix>& source,

@@ -31,6 +31,7 @@ struct BgpMessage {
 };
 
 inline constexpr uint8_t kBgpOpenError = 2;
+inline constexpr uint8_t kBgpUpdateError = 3;
 inline constexpr uint8_t kBgpUnacceptableHoldTime = 6;
 
 struct BgpNotification {
@@ -111,6 +112,9 @@ std::string encode_bgp_open(const BgpOpen& open);
 std::string encode_bgp_keepalive();
 std::string encode_bgp_notification(const BgpNotification& notification);
 
+// Returns disjoint filters that together match the packets of `filter`, and whose routes have at
+// most 5 terms per component. FRR stores no more, and resets its session from 7.
+std::vector<TrafficFilter> partition_flow_filter(const TrafficFilter& filter);
 // `source` replaces the pattern's two lists. FlowSpec has no TTL and no TCP window. The route
 // for the path MTU errors of an ICMP filter precedes the filter's own (RFC 8955, 5.1).
 FlowNlri encode_flow_nlri(const TrafficFilter& filter, const std::optional<Prefix>& source = {},

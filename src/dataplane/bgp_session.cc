@@ -13,7 +13,7 @@ constexpr uint8_t kStateMachineError = 5;
 
 // The speaker can freeze, be killed just before its hold time ends, reconnect just before the
 // restart time ends, and freeze again before End-of-RIB. A further restart deletes stale routes
-// (RFC 4724).
+// (RFC 4724). GoBGP keeps them instead, until a process reaches End-of-RIB.
 Duration BgpTimers::get_max_retention() const {
   if (restart_time == 0s) return max_hold_time;
   return std::max<Duration>(max_hold_time, 2 * hold_time + restart_time + kEndOfRibDelay);
@@ -52,7 +52,13 @@ void BgpSession::connect_to_router() {
   restart_hold_timer();
 }
 
-void BgpSession::close_session(const std::string& cause) {
+void BgpSession::close_session(const std::string& cause, bool is_update_error) {
+  if (is_established() && is_update_error) {
+    quarantine_.record_update_error(loop_.now());
+  } else if (is_established()) {
+    quarantine_ = {};  // The router may have been upgraded or reconfigured.
+  }
+  quarantine_timer_.cancel();
   if (std::exchange(last_failure_, cause) != cause) spdlog::warn("{}", describe_failure());
   const Result<> state = make_error(ErrorCode::kUnavailable, "{}", describe_failure());
   state_ = State::kIdle;
@@ -98,7 +104,7 @@ BgpResult<void> BgpSession::handle_message(const BgpMessage& message) {
       local_open_.hold_time = max_hold_time_;
       local_open_.restart_time = 0s;
     }
-    close_session(notification.description);
+    close_session(notification.description, notification.code == kBgpUpdateError);
     return {};
   }
   if (state_ == State::kOpenSent && message.type == BgpMessageType::kOpen) {
@@ -127,12 +133,16 @@ void BgpSession::handle_establishment() {
   last_failure_.clear();
   spdlog::info("established the BGP session with {}, hold time {} s", router_.address,
                to_seconds(hold_time_));
-  end_of_rib_timer_ = loop_.schedule(BgpTimers::kEndOfRibDelay, [this] {
-    for (const bool is_ipv6 : {false, true}) {
-      if (get_families()[is_ipv6].is_enabled) stream_->write(encode_end_of_rib(is_ipv6));
-    }
-  });
+  is_end_of_rib_due_ = true;
+  end_of_rib_timer_ = loop_.schedule(BgpTimers::kEndOfRibDelay, [this] { send_end_of_rib(); });
   on_change_({});
+}
+
+void BgpSession::send_end_of_rib() {
+  if (!std::exchange(is_end_of_rib_due_, false)) return;
+  for (const bool is_ipv6 : {false, true}) {
+    if (get_families()[is_ipv6].is_enabled) stream_->write(encode_end_of_rib(is_ipv6));
+  }
 }
 
 void BgpSession::send_keepalive() {
@@ -161,10 +171,19 @@ FlowSpecFamilies BgpSession::get_families() const {
            {peer_open_.has_ipv6_flowspec, has_path_ids(true)}}};
 }
 
+void BgpSession::set_table(FlowSpecTable table, size_t max_route_count) {
+  requested_table_ = std::move(table);
+  max_route_count_ = max_route_count;
+  if (is_established()) send_table();
+}
+
 // An exemption is announced before its limit and withdrawn after it, so no rule is ever wider than
 // its filter. A new route precedes the withdrawal of the one that it replaces, if both fit.
-void BgpSession::set_table(FlowSpecTable table, size_t max_route_count) {
-  const FlowSpecTable previous = std::exchange(table_, std::move(table));
+void BgpSession::send_table() {
+  const FlowSpecTable previous =
+      std::exchange(table_, quarantine_.select_routes(requested_table_, loop_.now()));
+  if (const std::optional<Duration> delay = quarantine_.get_retry_delay())
+    quarantine_timer_ = loop_.schedule(*delay, [this] { send_table(); });
   std::vector<FlowSpecPath> withdrawals;
   for (const bool is_limit : {true, false}) {
     for (const auto& [path, attributes] : previous) {
@@ -172,7 +191,7 @@ void BgpSession::set_table(FlowSpecTable table, size_t max_route_count) {
         withdrawals.push_back(path);
     }
   }
-  const bool announces_first = table_.size() + withdrawals.size() <= max_route_count;
+  const bool announces_first = table_.size() + withdrawals.size() <= max_route_count_;
   if (announces_first) announce_changes(previous);
   for (const FlowSpecPath& path : withdrawals) stream_->write(encode_flow_withdrawal(path));
   if (!announces_first) announce_changes(previous);

@@ -9,7 +9,7 @@
 #include <memory>
 
 #include "common/metrics.h"
-#include "dataplane/bgp_message.h"
+#include "dataplane/route_quarantine.h"
 #include "rpc/tcp.h"
 
 namespace bifrost {
@@ -22,7 +22,7 @@ struct BgpRouter {
 };
 
 struct BgpTimers {
-  // Lets a restarted enforcer set its rules before the router removes the stale routes.
+  // The longest time that a restarted enforcer gets to set its rules before End-of-RIB.
   static constexpr Duration kEndOfRibDelay = 500ms;
 
   std::chrono::seconds hold_time = 9s;
@@ -39,7 +39,6 @@ struct FlowSpecFamily {
   bool has_path_ids = false;
 };
 using FlowSpecFamilies = std::array<FlowSpecFamily, 2>;  // IPv4 and IPv6.
-using FlowSpecTable = std::map<FlowSpecPath, FlowSpecAttributes>;
 
 class BgpSession {
  public:
@@ -56,20 +55,27 @@ class BgpSession {
   // None is enabled unless the session is established.
   FlowSpecFamilies get_families() const;
   const FlowSpecTable& get_table() const { return table_; }
+  // Their routes are withheld, because each has made the router end a session.
+  std::set<Prefix> list_rejected_destinations() const {
+    return quarantine_.list_rejected_destinations();
+  }
 
   // Sends the differences to the previous table. Requires that `table` agrees with get_families().
   // The router holds at most `max_route_count` routes meanwhile, if both tables fit that.
   void set_table(FlowSpecTable table, size_t max_route_count);
+  // Makes the router remove the routes of earlier sessions. Only a session's first call counts.
+  void send_end_of_rib();
 
  private:
   enum class State { kIdle, kOpenSent, kOpenConfirm, kEstablished };
 
   void connect_to_router();
-  void close_session(const std::string& cause);
+  void close_session(const std::string& cause, bool is_update_error = false);
   void send_notification(const BgpNotification& notification);
   size_t handle_input(std::string_view input);
   BgpResult<void> handle_message(const BgpMessage& message);
   void handle_establishment();
+  void send_table();
   void announce_changes(const FlowSpecTable& previous);
   void send_keepalive();
   void restart_hold_timer();
@@ -84,13 +90,18 @@ class BgpSession {
   State state_ = State::kIdle;
   BgpOpen peer_open_;
   Duration hold_time_{};
+  FlowSpecTable requested_table_;
+  size_t max_route_count_ = 0;
+  RouteQuarantine quarantine_;
   FlowSpecTable table_;  // What the current connection has announced.
   std::string last_failure_;
   std::unique_ptr<TcpStream> stream_;
   Timer reconnect_timer_;
   Timer hold_timer_;
   Timer keepalive_timer_;
+  bool is_end_of_rib_due_ = false;
   Timer end_of_rib_timer_;
+  Timer quarantine_timer_;
   TimePoint last_drain_time_;
 };
 

@@ -41,6 +41,7 @@ void FlowSpecDataPlane::handle_session_change(const Result<>& state) {
     rules_.clear();
     routes_.clear();
     callbacks_.clear();
+    end_of_rib_timer_.cancel();
     return on_change_(state);
   }
   if (state) {
@@ -49,7 +50,11 @@ void FlowSpecDataPlane::handle_session_change(const Result<>& state) {
     are_routes_stale_ = true;
     update_routes();
   }
-  if (std::vector warnings = list_warnings(); state || warnings != reported_warnings_) {
+  report_availability(state.has_value());
+}
+
+void FlowSpecDataPlane::report_availability(bool has_new_session) {
+  if (std::vector warnings = list_warnings(); has_new_session || warnings != reported_warnings_) {
     reported_warnings_ = std::move(warnings);
     on_change_({});
   }
@@ -68,6 +73,11 @@ std::vector<std::string> FlowSpecDataPlane::list_warnings() const {
     };
     if (!session.bgp->is_established()) {
       warnings.push_back(session.bgp->describe_failure());
+    } else if (const std::set rejected = session.bgp->list_rejected_destinations();
+               !rejected.empty()) {
+      warnings.push_back(fmt::format(
+          "router {} lacks limits for {} destinations, such as {}, whose routes reset its session",
+          session.router.peer.address, rejected.size(), *rejected.begin()));
     } else if (std::ranges::any_of(rules_ | std::views::keys, is_unannounced)) {
       warnings.push_back(
           fmt::format("router {} lacks limits, because its session has no {} FlowSpec",
@@ -84,18 +94,31 @@ std::vector<std::string> FlowSpecDataPlane::list_warnings() const {
 std::string FlowSpecDataPlane::describe_bypass(const RuleMatch& match) const {
   const auto rule = rules_.find(match);
   if (rule == rules_.end()) return "";
-  std::string excess = describe_route_excess(rule->second);
-  if (!has_raised_route(match)) return excess;
-  return excess + (excess.empty() ? "" : "; ") +
-         "another scope needs the same route with a higher rate, which applies without add_path";
+  std::vector<std::string> parts{describe_route_excess(rule->second)};
+  if (has_raised_route(match)) {
+    parts.emplace_back(
+        "another scope needs the same route with a higher rate, which applies without add_path");
+  }
+  if (!list_shadowing_redirects(match, rules_, config_).empty()) {
+    parts.emplace_back(
+        "each redirected destination within it has the rate again, or no limit beyond max_rules");
+  }
+  if (std::ranges::any_of(sessions_, [&](const Session& session) {
+        return session.bgp->list_rejected_destinations().contains(match.filter.destination);
+      })) {
+    parts.emplace_back("a router has rejected a route for its destination");
+  }
+  std::erase(parts, "");
+  return fmt::to_string(fmt::join(parts, "; "));
 }
 
 bool FlowSpecDataPlane::has_raised_route(const RuleMatch& match) const {
   const auto scope = routes_.find({match.direction, match.link});
   if (scope == routes_.end()) return false;
   const std::vector<Prefix>& sources = match.filter.pattern.sources;
-  const auto route = scope->second.find(encode_flow_nlri(
-      match.filter, sources.empty() ? std::nullopt : std::optional(sources.front())));
+  const auto route = scope->second.find(
+      encode_flow_nlri(partition_flow_filter(match.filter).front(),
+                       sources.empty() ? std::nullopt : std::optional(sources.front())));
   if (route == scope->second.end()) return false;
   return std::ranges::any_of(sessions_, [&](const Session& session) {
     const auto shared = session.bgp->get_table().find({route->first});
@@ -128,7 +151,15 @@ void FlowSpecDataPlane::list_rules(ListCallback on_done) {
   std::vector<Rule> rules;
   rules.reserve(rules_.size());
   for (const auto& [match, rule] : rules_) rules.push_back(rule);
-  post_callback([rules = std::move(rules), on_done = std::move(on_done)] { on_done(rules); });
+  post_callback([this, rules = std::move(rules), on_done = std::move(on_done)] {
+    on_done(rules);
+    // The enforcer sets the missing rules in its next step. End-of-RIB follows at once, so that
+    // even a process that is about to crash removes the stale routes.
+    end_of_rib_timer_ = loop_.schedule(1ms, [this] {
+      update_routes();
+      for (const Session& session : sessions_) session.bgp->send_end_of_rib();
+    });
+  });
 }
 
 bool FlowSpecDataPlane::is_addressed(const Session& session, const RuleMatch& match) const {
@@ -167,6 +198,8 @@ void FlowSpecDataPlane::post_callback(std::function<void()> callback) {
     callback_timer_ = loop_.schedule(0s, [this] {
       update_routes();
       for (const auto& queued_callback : std::exchange(callbacks_, {})) queued_callback();
+      if (std::ranges::any_of(sessions_, &BgpSession::is_established, &Session::bgp))
+        report_availability(false);
     });
   }
   callbacks_.push_back(std::move(callback));

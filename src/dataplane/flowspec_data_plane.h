@@ -31,6 +31,8 @@ class FlowSpecDataPlane final : public DataPlane {
   };
 
   void handle_session_change(const Result<>& state);
+  // Reports only a new session or changed warnings.
+  void report_availability(bool has_new_session);
   bool is_addressed(const Session& session, const RuleMatch& match) const;
   // Fails unless an established session can announce the rule for `match`.
   Result<> check_match(const RuleMatch& match) const;
@@ -49,6 +51,7 @@ class FlowSpecDataPlane final : public DataPlane {
   bool are_routes_stale_ = false;
   std::vector<std::function<void()>> callbacks_;
   Timer callback_timer_;
+  Timer end_of_rib_timer_;
 };
 
 }  // namespace bifrost

@@ -38,8 +38,8 @@ std::vector<Prefix> list_exempt_sources(const HeaderPattern& pattern) {
   return sources;
 }
 
-// An estimate that is too small would limit below the rule's rate, so this is the largest size,
-// unless the rule matches only a flood.
+// An estimate that is too small would limit below the rule's rate, so this is the largest size
+// until the requester has measured one.
 int get_packet_size(const Rule& rule, const FlowRouteOptions& options) {
   const TrafficFilter& filter = rule.match.filter;
   const int header_size = get_assumed_header_size(filter);
@@ -63,21 +63,24 @@ FlowRate to_flow_rate(double rate_pps, const Rule& rule, const FlowRouteOptions&
 void add_required_routes(const Rule& rule, const FlowRouteOptions& options, FlowRoutes& routes) {
   const TrafficFilter& filter = rule.match.filter;
   const auto sources = list_limited_sources(filter.pattern);
-  for (const std::optional<Prefix>& source : sources) {
-    FlowRate rate = to_flow_rate(rule.rate.pps / sources.size(), rule, options);
-    if (rule.bit_rate) {
-      const double bytes_per_s = std::max(1.0, rule.bit_rate->bps / kBitsPerByte / sources.size());
-      rate.units_per_s = std::min(rate.units_per_s, static_cast<float>(bytes_per_s));
-    }
-    const auto add_route = [&](bool selects_path_mtu_errors) {
-      FlowAction& action = routes[encode_flow_nlri(filter, source, selects_path_mtu_errors)];
-      if (!action || rate.units_per_s < action->units_per_s) action = rate;
-    };
-    add_route(false);
-    if (has_path_mtu_limit(filter)) add_route(true);
+  const std::vector<TrafficFilter> parts = partition_flow_filter(filter);
+  const size_t share_count = std::max<size_t>(1, sources.size() * parts.size());
+  FlowRate rate = to_flow_rate(rule.rate.pps / share_count, rule, options);
+  if (rule.bit_rate) {
+    const double bytes_per_s = std::max(1.0, rule.bit_rate->bps / kBitsPerByte / share_count);
+    rate.units_per_s = std::min(rate.units_per_s, static_cast<float>(bytes_per_s));
   }
-  for (const Prefix& source : list_exempt_sources(filter.pattern)) {
-    routes.try_emplace(encode_flow_nlri(filter, source));
+  const auto add_route = [&](const FlowNlri& nlri) {
+    FlowAction& action = routes[nlri];
+    if (!action || rate.units_per_s < action->units_per_s) action = rate;
+  };
+  for (const TrafficFilter& part : parts) {
+    for (const std::optional<Prefix>& source : sources) {
+      add_route(encode_flow_nlri(part, source));
+      if (has_path_mtu_limit(filter)) add_route(encode_flow_nlri(part, source, true));
+    }
+    for (const Prefix& source : list_exempt_sources(filter.pattern))
+      routes.try_emplace(encode_flow_nlri(part, source));
   }
 }
 
@@ -96,15 +99,19 @@ void add_verified_route(const Rule& rule, size_t index, const FlowRouteOptions& 
     return;
   }
   const double rate_pps = get_verified_route_pps(rule.classes.value(), index);
-  routes.try_emplace(encode_flow_nlri(filter, network), to_flow_rate(rate_pps, rule, options));
+  const std::vector<TrafficFilter> parts = partition_flow_filter(filter);
+  if (routes.size() + parts.size() > options.max_route_count) return;
+  const FlowRate rate = to_flow_rate(rate_pps / parts.size(), rule, options);
+  for (const TrafficFilter& part : parts) routes.try_emplace(encode_flow_nlri(part, network), rate);
 }
 
 }  // namespace
 
 size_t count_required_routes(const TrafficFilter& filter) {
-  return std::max<size_t>(
-      1, list_limited_sources(filter.pattern).size() * (has_path_mtu_limit(filter) ? 2 : 1) +
-             list_exempt_sources(filter.pattern).size());
+  const size_t count_per_part =
+      list_limited_sources(filter.pattern).size() * (has_path_mtu_limit(filter) ? 2 : 1) +
+      list_exempt_sources(filter.pattern).size();
+  return std::max<size_t>(1, count_per_part * partition_flow_filter(filter).size());
 }
 
 std::string describe_route_excess(const Rule& rule) {

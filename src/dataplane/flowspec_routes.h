@@ -3,6 +3,7 @@
 // comes first.
 //
 //   - Each source prefix is a route with an equal share of the rate.
+//   - So is each part of a long list of ports or protocols. See partition_flow_filter().
 //   - Each excluded prefix is a route without an action.
 //   - Verified networks get the routes that remain of the budget, most frequent first. The network
 //     of rank r has at most 1/r of the class's traffic, so it gets at least 1/r of its rate.

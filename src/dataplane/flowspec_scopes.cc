@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "packet/filter_algebra.h"
+
 namespace bifrost {
 namespace {
 
@@ -34,7 +36,33 @@ FlowAction get_higher_rate(const FlowAction& left, const FlowAction& right) {
   return left->units_per_s > right->units_per_s ? left : right;
 }
 
+// One path identifier serves the redirects of all scopes, so that each is one route.
+constexpr uint32_t kRedirectPathId = UINT32_MAX;
+
 }  // namespace
+
+std::vector<Prefix> list_shadowing_redirects(const RuleMatch& match,
+                                             const std::map<RuleMatch, Rule>& rules,
+                                             const FlowSpecConfig& config) {
+  std::vector<Prefix> destinations;
+  if (match.direction != wire::DIRECTION_IN || config.redirects.contains(match.link)) return {};
+  const Prefix& limited = match.filter.destination;
+  for (const LinkId& link : config.redirects | std::views::keys) {
+    for (auto redirect = rules.lower_bound({.link = link});
+         redirect != rules.end() && redirect->first.link == link; ++redirect) {
+      const Prefix& destination = redirect->first.filter.destination;
+      if (destination == limited || !limited.contains(destination)) continue;
+      const TrafficFilter copy = replace_destination(match.filter, destination);
+      const auto precedes_copy = [&](const RuleMatch& other) {
+        return other.link == match.link && other.direction == match.direction &&
+               other.filter.destination.length > limited.length && contains(other.filter, copy);
+      };
+      if (std::ranges::none_of(rules | std::views::keys, precedes_copy))
+        destinations.push_back(destination);
+    }
+  }
+  return destinations;
+}
 
 ScopeRoutes build_scope_routes(const std::map<RuleMatch, Rule>& rules,
                                const FlowSpecConfig& config) {
@@ -50,6 +78,17 @@ ScopeRoutes build_scope_routes(const std::map<RuleMatch, Rule>& rules,
                         redirect->second.get_action(destination.address.is_ipv6).value());
     } else {
       limits[{match.direction, match.link}].emplace(match, rule);
+    }
+  }
+  // A copy has the whole rate, because the flood may go to either destination.
+  for (const auto& [match, rule] : rules) {
+    for (const Prefix& destination : list_shadowing_redirects(match, rules, config)) {
+      const size_t count = count_required_routes(match.filter);
+      if (required_count + count > config.routes.max_route_count) break;
+      Rule copy = rule;
+      copy.match.filter.destination = destination;
+      if (limits[{match.direction, match.link}].emplace(copy.match, copy).second)
+        required_count += count;
     }
   }
   // Each scope gets an equal part of the routes that remain for verified sources.
@@ -99,7 +138,9 @@ FlowSpecTable build_session_table(const ScopeRoutes& routes, const FlowSpecConfi
       } else if (!family.has_path_ids && redirected_nlris.contains(nlri)) {
         continue;
       }
-      const FlowSpecPath path{nlri, family.has_path_ids ? std::optional(path_id) : std::nullopt};
+      FlowSpecPath path{nlri};
+      if (family.has_path_ids)
+        path.id = !route.rate && route.redirect != BgpCommunities{} ? kRedirectPathId : path_id;
       FlowSpecAttributes& attributes = table.try_emplace(path, route.rate).first->second;
       attributes.rate = get_higher_rate(attributes.rate, route.rate);
       (attributes.communities += communities) += route.redirect;

@@ -5,7 +5,8 @@
 // highest of their rates. Each router of those scopes applies that rate by itself.
 //
 // A router applies only the first matching route, and a redirect's route is the last for its
-// destination. So every inbound route within that destination carries the redirect too.
+// destination. So every inbound route within that destination carries the redirect too. It also
+// precedes the limits of wider destinations, so each of those gets a copy for the redirected one.
 #pragma once
 
 #include "dataplane/flowspec_config.h"
@@ -24,6 +25,12 @@ struct ScopeKey {
 };
 
 using ScopeRoutes = std::map<ScopeKey, std::map<FlowNlri, ScopeRoute>>;
+
+// Returns the redirected destinations within that of the inbound limit `match`, which need a copy
+// of it. A rule in between that has all of its packets makes a copy unnecessary.
+std::vector<Prefix> list_shadowing_redirects(const RuleMatch& match,
+                                             const std::map<RuleMatch, Rule>& rules,
+                                             const FlowSpecConfig& config);
 
 // The link of each match is a scope's name or a key of `config.redirects`, which then has an action
 // for the rule's address family.

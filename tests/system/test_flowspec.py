@@ -185,3 +185,33 @@ def test_route_spares_the_port_of_the_victims_service(
     assert lease["match"].endswith("destination port not 51820")
     (components,) = wait_until(bird.list_flows)
     assert "dport <= 51819,>= 51821" in components
+
+
+def test_rule_that_spares_four_services_reaches_frr_and_bird(
+    isolated_namespace, start_lab, tmp_path_factory
+):
+    directory = tmp_path_factory.mktemp("bgp")
+    settings = {"asn": 64600, "speaker_asn": INGRESS_ASN, "option": ""}
+    frr = Frr(isolated_namespace, directory / "frr", port=1790, **settings)
+    bird = Bird(isolated_namespace, directory / "bird", port=1791, **settings)
+    ports = (53, 443, 3478, 51820)
+    flows = [make_clients(vector="udp", destination_port=port, pps=100) for port in ports]
+    flows.append(make_flood(vector="udp", destination_ports={"min": 1, "max": 65535}, start_s=12))
+    lab = start_lab(make_chain(flows=flows, alerts=[make_alert(vector="udp", at_s=14)]))
+    entries = ", ".join(
+        f'{{address = "127.0.0.1:{port}", source_address = "127.0.0.2", asn = 64600}}'
+        for port in (1790, 1791)
+    )
+    replace_data_plane(
+        lab.get_enforcer(INGRESS_ASN),
+        f'type = "flowspec"\nrouter_id = "192.0.2.2"\nrouters = [{entries}]',
+    )
+    manager = lab.get_manager(INGRESS_ASN)
+    (lease,) = wait_for_leases(manager, state="announced")
+    assert all(str(port) in lease["match"] for port in ports)
+    wait_until(lambda: frr.count_routes() == bird.count_routes() == 2, 20, "both routes")
+    assert {part for flow in bird.list_flows() for part in flow if "dport" in part} == {
+        "dport <= 52,54..442,444..3477",
+        "dport 3479..51819,>= 51821",
+    }
+    assert manager.get("/v1/status")["enforcers"][0]["warnings"] == []

@@ -140,5 +140,83 @@ TEST(FlowRoutesTest, SharedRouteHasTheLowestRate) {
   EXPECT_EQ(find_route_action(routes, split.match.filter, make_test_network(1)), FlowRate{75 * 60});
 }
 
+// One numeric component of a route (RFC 8955, 4.2.1.1).
+struct NumericComponent {
+  std::vector<std::pair<uint8_t, int>> terms;  // The operator and the value.
+
+  bool matches(int value) const {
+    bool is_matched = terms.empty();
+    bool is_alternative_matched = false;
+    for (const auto& [operation, operand] : terms) {
+      const bool result = (operation & (value < operand ? 4 : value > operand ? 2 : 1)) != 0;
+      const bool is_conjunction = (operation & 0x40) != 0;
+      is_matched |= !is_conjunction && is_alternative_matched;
+      is_alternative_matched = result && (!is_conjunction || is_alternative_matched);
+    }
+    return is_matched || is_alternative_matched;
+  }
+};
+
+// Returns the components of an IPv4 route by type, without its prefixes.
+std::map<int, NumericComponent> decode_components(const FlowNlri& nlri) {
+  const ByteSpan bytes = to_byte_span(nlri.bytes);
+  std::map<int, NumericComponent> components;
+  for (size_t offset = bytes[0] < 0xf0 ? 1 : 2; offset < bytes.size();) {
+    const int type = bytes[offset++];
+    if (type <= 2) offset += 1 + (bytes[offset] + 7) / 8;
+    for (uint8_t operation = 0; type > 2 && (operation & 0x80) == 0;) {
+      operation = bytes[offset++];
+      int value = bytes[offset++];
+      if ((operation & 0x10) != 0) value = value << 8 | bytes[offset++];
+      components[type].terms.emplace_back(operation, value);
+    }
+  }
+  return components;
+}
+
+// Checks that the routes have at most 5 terms per component and the rule's rate in total, and that
+// one limit, with its exemption, matches each value of `expected` in the component `type`.
+void check_partition(Rule rule, int type, const FieldSet& expected, int max_value) {
+  rule.match.filter.pattern.excluded_sources = {make_test_network(1)};
+  const FlowRoutes routes = build_flow_routes({{rule.match, rule}}, {.uses_packet_rate = true});
+  RC_ASSERT(routes.size() == count_required_routes(rule.match.filter));
+  std::vector<int> limit_counts(max_value + 1);
+  std::vector<int> exemption_counts(max_value + 1);
+  double total_pps = 0;
+  for (const auto& [nlri, action] : routes) {
+    std::map<int, NumericComponent> components = decode_components(nlri);
+    for (const auto& [each, component] : components) RC_ASSERT(component.terms.size() <= 5U);
+    if (action) total_pps += action->units_per_s;
+    for (int value = 0; value <= max_value; ++value)
+      (action ? limit_counts : exemption_counts)[value] += components[type].matches(value) ? 1 : 0;
+  }
+  RC_ASSERT(std::abs(total_pps - rule.rate.pps) < 0.01);
+  for (int value = 0; value <= max_value; ++value)
+    RC_ASSERT(limit_counts[value] == (contains_value<uint16_t>(expected, value) ? 1 : 0));
+  RC_ASSERT(exemption_counts == limit_counts);
+}
+
+TEST(FlowRoutesTest, LongValueListsArePartitionedIntoShortRoutes) {
+  EXPECT_TRUE(rc::check([] {
+    FieldSet excluded(*rc::gen::inRange(1, 9));
+    for (FieldRange& range : excluded) range.min = range.max = *rc::gen::arbitrary<uint8_t>();
+    excluded = normalize_ranges(excluded);
+    const FieldSet values = complement_ranges(excluded);
+    Rule rule = make_rule("198.18.0.1", {});
+    HeaderPattern& pattern = rule.match.filter.pattern;
+    pattern = {.source_ports = values};
+    check_partition(rule, 6, values, 300);
+    pattern = {.destination_ports = values};
+    check_partition(rule, 5, values, 300);
+    rule.match.filter.vector = wire::VECTOR_ANY;
+    pattern = {};
+    for (int protocol = 0; protocol <= UINT8_MAX; ++protocol) {
+      if (contains_value<uint16_t>(excluded, protocol))
+        pattern.excluded_protocols.push_back(protocol);
+    }
+    check_partition(rule, 3, values, UINT8_MAX);
+  }));
+}
+
 }  // namespace
 }  // namespace bifrost

@@ -114,6 +114,29 @@ TEST_F(FlowScopesTest, LimitWithinARedirectRedirectsWhatItPasses) {
                                             make_route(50, {east_target_})));
 }
 
+TEST_F(FlowScopesTest, RedirectWithinALimitKeepsThatLimit) {
+  const std::string action = *redirect_.extended.begin();
+  add_rule("scrubber", "198.18.0.1", 1e9);
+  add_rule("east", "198.18.0.0/24", 900);
+  EXPECT_THAT(list_routes(0),
+              testing::UnorderedElementsAre(make_route({}, {east_target_, west_target_, action}),
+                                            make_route(900, {east_target_, action}),
+                                            make_route(900, {east_target_})));
+  // The host's own limit precedes that of its prefix, as it does without a redirect.
+  add_rule("east", "198.18.0.1", 5000);
+  EXPECT_THAT(list_routes(0), testing::Contains(make_route(5000, {east_target_, action})));
+  EXPECT_EQ(list_routes(0).size(), 3);
+}
+
+TEST_F(FlowScopesTest, RedirectsOfAllScopesFitMaxRules) {
+  config_.routes.max_route_count = 4;
+  for (const char* host : {"198.18.0.1", "198.18.0.2", "198.18.0.3"})
+    add_rule("scrubber", host, 1e9);
+  EXPECT_EQ(list_routes(0, true).size(), 3);
+  add_rule("east", "198.18.0.0/24", 900);
+  EXPECT_EQ(list_routes(0, true).size(), 4);
+}
+
 TEST_F(FlowScopesTest, OutboundRuleNeverCarriesARedirect) {
   const InterfaceSet east{Asn{64512}, 1};
   const InterfaceSet west{Asn{64512}, 2};

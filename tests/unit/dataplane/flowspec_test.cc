@@ -225,6 +225,21 @@ TEST_F(FlowSpecTest, EndOfRibFollowsTheRulesThatARestartedEnforcerSets) {
               testing::EndsWith("02 00 00 00 06 80 0f 03 00 02 85"));
 }
 
+TEST_F(FlowSpecTest, EndOfRibFollowsTheFirstListingAtOnce) {
+  establish_session(routers_[0]);
+  const Rule rule = make_router_rule("198.18.0.1", loop_.now() + 60s);
+  Timer timer;
+  data_plane_.list_rules([&](const std::vector<Rule>&) {
+    timer = loop_.schedule(0s, [&] { data_plane_.set_rule(rule, [](const Result<>&) {}); });
+  });
+  loop_.run_for(5ms);
+  EXPECT_EQ(routers_[0].take_received_bytes(),
+            encode_route(encode_flow_nlri(rule.match.filter), FlowRate{225 * 60}) +
+                encode_end_of_rib(false) + encode_end_of_rib(true));
+  loop_.run_for(1s);
+  EXPECT_EQ(routers_[0].take_received_bytes(), "");
+}
+
 TEST_F(FlowSpecTest, NewSessionGetsNoExpiredRule) {
   establish_session(routers_[0]);
   set_rule(make_router_rule("198.18.0.1", loop_.now() + 1s));
@@ -301,6 +316,58 @@ TEST_F(FlowSpecTest, ClosesSessionWhoseRouterDoesNotRead) {
     loop_.run_for(3s);
   }
   EXPECT_FALSE(is_available_);
+}
+
+class RejectingRouterTest : public FlowSpecTest {
+ protected:
+  void SetUp() override {
+    FlowSpecTest::SetUp();
+    establish_session(routers_[0]);
+    establish_session(routers_[1]);
+  }
+
+  // The second router resets its session at each announcement of `rejected`. Returns what its last
+  // session has received.
+  std::string run_router(const FlowNlri& rejected, Duration duration) {
+    std::string received;
+    for (Duration time{}; time < duration; time += 100ms) {
+      loop_.run_for(100ms);
+      for (FakePeer& router : routers_) router.send_bytes(encode_bgp_keepalive());
+      received += routers_[1].take_received_bytes();
+      if (received.find(rejected.bytes) == std::string::npos) continue;
+      ++reset_count_;
+      routers_[1].send_bytes(encode_bgp_notification({3, 9}));
+      loop_.run_for(1s);
+      received = establish_session(routers_[1]);
+    }
+    return received;
+  }
+
+  int reset_count_ = 0;
+};
+
+TEST_F(RejectingRouterTest, RouteThatResetsTheSessionIsWithheld) {
+  std::vector<Rule> rules;
+  for (const char* host : {"198.18.0.1", "198.18.0.2", "198.18.0.3"})
+    EXPECT_TRUE(set_rule(rules.emplace_back(make_router_rule(host, loop_.now() + 100s))));
+  const std::string received = run_router(encode_flow_nlri(rules[1].match.filter), 30s);
+  EXPECT_LE(reset_count_, 3);
+  for (const size_t index : {0, 2})
+    EXPECT_THAT(received, testing::HasSubstr(encode_flow_nlri(rules[index].match.filter).bytes));
+  EXPECT_THAT(warnings_, testing::ElementsAre(testing::HasSubstr("198.18.0.2/32")));
+  data_plane_.remove_rule(rules[1].match, [](const Result<>&) {});
+  loop_.run_for(1ms);
+  EXPECT_THAT(warnings_, testing::IsEmpty());
+}
+
+TEST_F(RejectingRouterTest, LimitIsWithheldWithItsExemption) {
+  Rule rule = make_router_rule("198.18.0.1", loop_.now() + 100s);
+  const Prefix source = *parse_prefix("192.0.2.0/24");
+  rule.match.filter.pattern.excluded_sources = {source};
+  EXPECT_TRUE(set_rule(rule));
+  const std::string received = run_router(encode_flow_nlri(rule.match.filter, source), 30s);
+  EXPECT_LE(reset_count_, 3);
+  EXPECT_EQ(received.find(encode_flow_nlri(rule.match.filter).bytes), std::string::npos);
 }
 
 }  // namespace
