@@ -26,6 +26,7 @@ struct FlowSummary {
   uint64_t packet_count = 0;
   uint64_t byte_count = 0;
   Duration duration{};
+  bool has_ports = true;  // False if the template lacks them.
 };
 
 struct FlowRecord {

@@ -77,14 +77,16 @@ Duration get_flow_duration(const IpfixValues& values) {
   return {};
 }
 
-FlowRecord::Content build_flow_summary(const IpfixValues& values) {
+FlowRecord::Content build_flow_summary(const IpfixRecord& record) {
+  const IpfixValues& values = record.values;
   FlowSummary flow{.protocol = values.protocol,
                    .source_port = values.source_port,
                    .destination_port = values.destination_port,
                    .tcp_flags = uint8_t(values.tcp_flags),
                    .packet_count = values.packet_count,
                    .byte_count = values.byte_count,
-                   .duration = get_flow_duration(values)};
+                   .duration = get_flow_duration(values),
+                   .has_ports = record.has_ports};
   if (values.ipv4_destination != 0) {
     store_big_u32(flow.source.bytes.data(), values.ipv4_source);
     store_big_u32(flow.destination.bytes.data(), values.ipv4_destination);
@@ -164,7 +166,7 @@ void FlowDecoder::add_record(const IpfixRecord& record, FlowDatagram& output) {
   if (record.is_option) return store_sampling_rate(values, output.domain_id);
   output.records.push_back(
       {record.section_type ? parse_sampled_header(record.section, *record.section_type)
-                           : build_flow_summary(values),
+                           : build_flow_summary(record),
        values.input_ifindex, find_sampling_rate(values, output.domain_id), values.direction == 1});
 }
 

@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "evidence/sample_set.h"
-#include "packet/packet_builder.h"
 
 namespace bifrost {
 namespace {
@@ -19,40 +18,6 @@ int64_t get_slice_index(TimePoint time) {
 
 AddressKey get_sample_destination(const FlowSample& each) {
   return get_destination_key(each.sample.input);
-}
-
-// The flags of several packets that include ACK are those of a connection, which is mostly ACKs.
-uint8_t select_tcp_flags(const FlowSummary& flow) {
-  const bool is_connection = flow.packet_count > 1 && (flow.tcp_flags & kTcpFlagAck) != 0 &&
-                             flow.tcp_flags != (kTcpFlagRst | kTcpFlagAck);
-  return is_connection ? kTcpFlagAck : flow.tcp_flags;
-}
-
-// What the record does not state is random, so that no signature can depend on it.
-FlowRecord::Content build_synthetic_header(const FlowSummary& flow, SamplingRandom& random) {
-  const auto generate_word = [&] { return uint32_t(random.generate_fraction() * 0x1p32); };
-  const bool has_ports = flow.protocol == kProtocolTcp || flow.protocol == kProtocolUdp;
-  PacketSpec spec{.source = flow.source,
-                  .destination = flow.destination,
-                  .protocol = flow.protocol,
-                  .ttl = uint8_t(generate_word()),
-                  .identification = generate_word(),
-                  // Routers export the later fragments of a packet with both ports 0.
-                  .fragment_offset = has_ports && flow.source_port + flow.destination_port == 0,
-                  .source_port = flow.source_port,
-                  .destination_port = flow.destination_port,
-                  .tcp_sequence = generate_word(),
-                  .tcp_acknowledgment = generate_word(),
-                  .tcp_flags = select_tcp_flags(flow),
-                  .tcp_window = uint16_t(generate_word()),
-                  .payload_prefix = uint64_t{generate_word()} << 32};
-  double payload_size =
-      double(flow.byte_count) / double(flow.packet_count) - double(get_packet_size(spec));
-  if (flow.byte_count % flow.packet_count != 0) payload_size *= 2 * random.generate_fraction();
-  spec.payload_size = uint16_t(std::clamp<double>(payload_size, 0, kMaxPayloadSize));
-  std::array<uint8_t, kMaxBuiltFrameSize> frame;
-  return parse_sampled_header({frame.data(), write_frame(spec, LinkType::kRawIp, frame.data())},
-                              LinkType::kRawIp);
 }
 
 }  // namespace
@@ -77,9 +42,10 @@ void FlowStore::add_flow(const FlowSummary& flow, uint32_t link_index, uint32_t 
   // A longer flow keeps its rate.
   const double weight = packet_count * sampling_rate / count * duration_s /
                         std::max(duration_s, to_seconds(flow.duration));
+  synthesizer_.record_flow(flow);
   const double phase = random_.generate_fraction();
   for (int index = 0; index < count; ++index) {
-    const FlowRecord::Content content = build_synthetic_header(flow, random_);
+    const FlowRecord::Content content = synthesizer_.build_header(flow, random_);
     const auto* header = std::get_if<SampledHeader>(&content);
     if (header == nullptr) return;
     add_sample(

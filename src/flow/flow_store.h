@@ -7,7 +7,7 @@
 #include <map>
 #include <vector>
 
-#include "capture/flow_record.h"
+#include "flow/header_synthesizer.h"
 #include "probe/prefix_index.h"
 #include "probe/sample_history.h"
 #include "probe/sampling_random.h"
@@ -60,6 +60,7 @@ class FlowStore {
   void thin_slice(Slice& slice);
 
   SamplingRandom random_;
+  HeaderSynthesizer synthesizer_;
   std::map<int64_t, Slice> slices_;  // By their start, in units of kSliceDuration.
 };
 

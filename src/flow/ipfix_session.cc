@@ -12,6 +12,8 @@ constexpr size_t kMessageHeaderSize = 16;
 constexpr size_t kSetHeaderSize = 4;
 constexpr size_t kMaxRecordSize = 16384;
 constexpr uint16_t kPaddingOctets = 210;
+constexpr uint16_t kSourceTransportPort = 7;
+constexpr uint16_t kDestinationTransportPort = 11;
 constexpr uint16_t kIpHeaderPacketSection = 313;
 constexpr uint16_t kDataLinkFrameSection = 315;
 
@@ -115,6 +117,8 @@ Result<> IpfixSession::add_template(uint16_t id, std::span<const IpfixField> fie
   }
   fbTemplate_t* external = fbTemplateAlloc(get_information_model());
   for (const IpfixField& field : fields) {
+    added.has_ports |=
+        field.element_id == kSourceTransportPort || field.element_id == kDestinationTransportPort;
     const bool is_frame = field.element_id == kDataLinkFrameSection;
     if ((!is_frame && field.element_id != kIpHeaderPacketSection) || added.section_type) {
       append_element(external, select_element_id(field), field.length);
@@ -169,7 +173,7 @@ Result<> IpfixSession::decode_set(ByteSpan set,
                              : ByteSpan(record.variable_section.buf, record.variable_section.len);
       if (record.values.section_size > 0)
         section = section.first(std::min<size_t>(section.size(), record.values.section_size));
-      on_record({record.values, used.is_options, used.section_type, section});
+      on_record({record.values, used.is_options, used.section_type, section, used.has_ports});
     }
   }
   if (g_error_matches(error, FB_ERROR_DOMAIN, FB_ERROR_EOM) != 0) return {};

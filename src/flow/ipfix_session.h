@@ -57,6 +57,7 @@ struct IpfixRecord {
   bool is_option = false;
   std::optional<LinkType> section_type;  // Present if the template has a part of a packet.
   ByteSpan section;
+  bool has_ports = false;  // The template has one of the two.
 };
 
 class IpfixSession {
@@ -76,6 +77,7 @@ class IpfixSession {
   struct Template {
     size_t min_record_size = 0;
     bool is_options = false;
+    bool has_ports = false;
     std::optional<LinkType> section_type;
     size_t fixed_section_size = 0;
     uint64_t use_index = 0;

@@ -20,10 +20,23 @@ inline constexpr size_t kMaxHeaderCountPerAnswer = 4096;
 // In an alert, this stands where a probe's detector has the name of its link.
 inline constexpr const char* kFlowDetectorName = "flows";
 
-// Returns `filter` without the conditions on fields that a flow record lacks.
+// Ethernet pads a shorter packet to this size.
+inline constexpr uint16_t kMinEthernetPayloadSize = 46;
+
+// Returns `filter` without the conditions on fields that a flow record lacks. A record may count
+// the padding, so it cannot tell the lengths of the shortest IPv4 packets apart.
 inline TrafficFilter reduce_to_flow_fields(TrafficFilter filter) {
   filter.pattern.ttls.reset();
   filter.pattern.tcp_window.reset();
+  if (filter.destination.address.is_ipv6) return filter;
+  constexpr uint16_t kMaxPaddedLength = kMinEthernetPayloadSize - 20;
+  std::optional<FieldRange>& lengths = filter.pattern.upper_layer_lengths;
+  if (filter.upper_layer_length.value_or(UINT16_MAX) <= kMaxPaddedLength) {
+    filter.upper_layer_length.reset();
+    lengths = {0, kMaxPaddedLength};
+  } else if (lengths && lengths->min <= kMaxPaddedLength) {
+    lengths = {0, std::max(lengths->max, kMaxPaddedLength)};
+  }
   return filter;
 }
 

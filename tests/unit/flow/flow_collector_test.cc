@@ -170,6 +170,84 @@ TEST_F(FlowCollectorTest, SpreadsAFlowOverItsDurationAndDisclosesNoSyntheticHead
   EXPECT_EQ(collector_->count_samples(LinkId{"a"}, filter_, false), 0);
 }
 
+class FlowRecordFieldsTest : public FlowCollectorTest {
+ protected:
+  void SetUp() override {
+    configured_rate_ = 1;
+    start_collector();
+  }
+
+  void export_flows(std::vector<PacketSpec> packets) {
+    for (int second = 0; second < 10; ++second) {
+      for (int index = 0; index < 20; ++index) {
+        const PacketSpec addresses = make_packet({});
+        for (PacketSpec& packet : packets) {
+          packet.source = addresses.source;
+          packet.destination = addresses.destination;
+          send_flow(packet, 10, 1s);
+        }
+      }
+      loop_.run_for(1s);
+    }
+  }
+
+  // Returns the part of the samples that a rule with `filter` would match.
+  double measure_matched_fraction(TrafficFilter filter) {
+    filter.destination = filter_.destination;
+    const wire::SampleBatch batch = query_link("a").headers();
+    const SampleBatchView view = SampleBatchView::create(batch).value();
+    double count = 0;
+    for (int index = 0; index < batch.ages_ms_size(); ++index)
+      count += filter.matches(view.get_input(index)) ? 1 : 0;
+    return count / batch.ages_ms_size();
+  }
+};
+
+TEST_F(FlowRecordFieldsTest, LengthOfAPaddedFrameIsUnknown) {
+  export_flows({{.payload_size = 6}});
+  EXPECT_GT(measure_matched_fraction({.upper_layer_length = 20}), 0.25);
+  EXPECT_EQ(measure_matched_fraction({.pattern = {.upper_layer_lengths = FieldRange{20, 24}}}), 1);
+  filter_.upper_layer_length = 20;  // A probe's signature.
+  EXPECT_NEAR(get_pps("a"), 200, 40);
+  filter_.upper_layer_length = 40;
+  EXPECT_EQ(get_pps("a"), 0);
+}
+
+TEST_F(FlowRecordFieldsTest, ZeroPortsAloneAreFragmentsOrPortZero) {
+  export_flows({{.protocol = kProtocolUdp, .source_port = 0, .destination_port = 0}});
+  EXPECT_GT(measure_matched_fraction({.vector = wire::VECTOR_UDP, .source_port = 0}), 0.25);
+  EXPECT_GT(measure_matched_fraction({.vector = wire::VECTOR_FRAGMENT}), 0.25);
+}
+
+TEST_F(FlowRecordFieldsTest, ZeroPortsAfterAFirstFragmentAreFragments) {
+  export_flows({{.protocol = kProtocolUdp, .source_port = 53, .payload_size = 1472},
+                {.protocol = kProtocolUdp, .source_port = 0, .destination_port = 0}});
+  EXPECT_EQ(measure_matched_fraction({.vector = wire::VECTOR_UDP, .source_port = 0}), 0);
+  EXPECT_NEAR(measure_matched_fraction({.vector = wire::VECTOR_FRAGMENT}), 0.5, 0.1);
+}
+
+TEST_F(FlowRecordFieldsTest, RecordWithTcpFlagsIsNoLaterFragment) {
+  export_flows({{.source_port = 0, .destination_port = 0}});
+  EXPECT_EQ(measure_matched_fraction({.vector = wire::VECTOR_TCP_SYN}), 1);
+}
+
+TEST_F(FlowRecordFieldsTest, PortsThatTheTemplateLacksAreUnknown) {
+  for (int index = 0; index < 200; ++index) {
+    const PacketSpec packet = make_packet({});
+    const std::string record = std::string(to_string_view(packet.source.get_bytes())) +
+                               std::string(to_string_view(packet.destination.get_bytes())) +
+                               encode_integer(kProtocolUdp, 1) + encode_integers({1, 100, 1}, 4);
+    send(encode_netflow(
+        encode_set(0, encode_integers({256, 6, 8, 4, 12, 4, 4, 1, 2, 4, 1, 4, 10, 4}, 2)) +
+            encode_set(256, record),
+        0, sequence_number_++));
+    loop_.run_for(50ms);
+  }
+  EXPECT_EQ(measure_matched_fraction({.vector = wire::VECTOR_UDP}), 1);
+  EXPECT_EQ(measure_matched_fraction({.vector = wire::VECTOR_FRAGMENT}), 0);
+  EXPECT_LT(measure_matched_fraction({.vector = wire::VECTOR_UDP, .source_port = 0}), 0.1);
+}
+
 TEST_F(FlowCollectorTest, KeepsTheSamplesOfItsLinksWhenOneIsAdded) {
   export_sflow({{2, 1e6}}, 2s);
   FlowConfig config;
