@@ -138,12 +138,9 @@ wire::PolicyMode LimitHandler::select_mode(const Lease& lease) const {
   }
   const wire::PolicyMode mode = select_policy_mode(
       policy_, *roster_.get(), local_asn_, lease.requester, get_owned_prefix(lease.match.filter));
-  const auto link = std::ranges::find(links_, lease.match.link, &Link::id);
-  const bool is_operators_order = lease.requester == local_asn_ && lease.lacks_flood;
-  if (mode != wire::POLICY_MODE_AUTOMATIC || link == links_.end() || !link->is_sampled ||
-      is_operators_order)
-    return mode;
-  return policy_.get_requester_policy(lease.requester).sampled_link_mode;
+  return mode != wire::POLICY_MODE_AUTOMATIC
+             ? mode
+             : get_link_policy_mode(policy_, links_, local_asn_, lease);
 }
 
 bool LimitHandler::lacks_rule_capacity(const Lease& lease) const {

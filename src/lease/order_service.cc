@@ -414,7 +414,7 @@ void OrderService::update_links() {
 }
 
 void OrderService::terminate_forbidden_leases() {
-  apply_policy(*enforcers_, *roster_.get(), links_, policy_, replaced_policies_);
+  apply_policy(*enforcers_, *roster_.get(), links_, local_asn_, policy_, replaced_policies_);
   const auto has_listed_leases = [](const EnforcerView& enforcer) {
     return enforcer.is_connected && !enforcer.is_restoring;
   };

@@ -26,21 +26,26 @@ void send_termination(EnforcerPool& enforcers, const std::string& enforcer_name,
   send_policy_command(enforcers, enforcer_name, lease, std::move(command));
 }
 
-void update_lease(EnforcerPool& enforcers, const std::string& enforcer_name, const Lease& lease,
-                  const RequesterPolicy& policy, const std::vector<Policy>& previous_policies) {
-  const auto has_changed = [&](auto setting) {
-    return std::ranges::any_of(previous_policies, [&](const Policy& previous) {
-      return previous.get_requester_policy(lease.requester).*setting != policy.*setting;
-    });
-  };
-  if (policy.mode == wire::POLICY_MODE_DRY_RUN ||
-      (policy.mode == wire::POLICY_MODE_MANUAL && has_changed(&RequesterPolicy::mode))) {
+void update_mode(EnforcerPool& enforcers, const std::string& enforcer_name, const Lease& lease,
+                 const std::function<wire::PolicyMode(const Policy&)>& get_mode,
+                 const Policy& policy, const std::vector<Policy>& previous_policies) {
+  const wire::PolicyMode mode = get_mode(policy);
+  const bool has_changed = std::ranges::any_of(
+      previous_policies, [&](const Policy& previous) { return get_mode(previous) != mode; });
+  if (mode == wire::POLICY_MODE_DRY_RUN || (mode == wire::POLICY_MODE_MANUAL && has_changed)) {
     wire::LeaseCommand command;
     command.mutable_mode_change()->set_lease_id(lease.id);
-    command.mutable_mode_change()->set_mode(policy.mode);
+    command.mutable_mode_change()->set_mode(mode);
     send_policy_command(enforcers, enforcer_name, lease, std::move(command));
   }
-  if (lease.rate < policy.min_rate || has_changed(&RequesterPolicy::min_rate)) {
+}
+
+void update_min_rate(EnforcerPool& enforcers, const std::string& enforcer_name, const Lease& lease,
+                     const RequesterPolicy& policy, const std::vector<Policy>& previous_policies) {
+  const bool has_changed = std::ranges::any_of(previous_policies, [&](const Policy& previous) {
+    return previous.get_requester_policy(lease.requester).min_rate != policy.min_rate;
+  });
+  if (lease.rate < policy.min_rate || has_changed) {
     wire::LeaseCommand command;
     command.mutable_min_rate_change()->set_lease_id(lease.id);
     command.mutable_min_rate_change()->set_min_rate_pps(policy.min_rate.pps);
@@ -50,8 +55,20 @@ void update_lease(EnforcerPool& enforcers, const std::string& enforcer_name, con
 
 }  // namespace
 
+wire::PolicyMode get_link_policy_mode(const Policy& policy, const std::vector<Link>& links,
+                                      Asn local_asn, const Lease& lease) {
+  const RequesterPolicy& requester = policy.get_requester_policy(lease.requester);
+  const auto link = std::ranges::find(links, lease.match.link, &Link::id);
+  const bool is_operators_order = lease.requester == local_asn && lease.lacks_flood;
+  return requester.mode != wire::POLICY_MODE_AUTOMATIC || link == links.end() ||
+                 !link->is_sampled || is_operators_order
+             ? requester.mode
+             : requester.sampled_link_mode;
+}
+
 void apply_policy(EnforcerPool& enforcers, const Roster& roster, const std::vector<Link>& links,
-                  const Policy& policy, const std::vector<Policy>& previous_policies) {
+                  Asn local_asn, const Policy& policy,
+                  const std::vector<Policy>& previous_policies) {
   for (const EnforcerView& enforcer : enforcers.list_enforcers()) {
     std::vector<wire::LeaseStatus> leases = enforcers.list_leases(
         [](const Lease&, wire::LeaseState state) { return is_live(state); }, enforcer.name);
@@ -72,7 +89,11 @@ void apply_policy(EnforcerPool& enforcers, const Roster& roster, const std::vect
             enforcers, enforcer.name, *lease,
             fmt::format("the requester exceeds its max_rules of {}", requester.max_rules));
       } else {
-        update_lease(enforcers, enforcer.name, *lease, requester, previous_policies);
+        const auto get_mode = [&](const Policy& each) {
+          return get_link_policy_mode(each, links, local_asn, *lease);
+        };
+        update_mode(enforcers, enforcer.name, *lease, get_mode, policy, previous_policies);
+        update_min_rate(enforcers, enforcer.name, *lease, requester, previous_policies);
       }
     }
   }

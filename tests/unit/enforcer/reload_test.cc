@@ -142,6 +142,18 @@ TEST_F(ReloadTest, ManualModeKeepsOnlyApprovedRules) {
   EXPECT_EQ(get_only_rule().match.filter.destination, *parse_prefix("198.18.0.1"));
 }
 
+TEST_F(ReloadTest, StricterSampledLinkModeEndsAnUnapprovedRule) {
+  policy_.defaults.sampled_link_mode = wire::POLICY_MODE_AUTOMATIC;
+  start_member();
+  place_order(make_order());
+  probes_.links[0].is_sampled = true;
+  reload_policy();
+  ASSERT_EQ(count_rules(), 1);
+  policy_.defaults.sampled_link_mode = wire::POLICY_MODE_MANUAL;
+  reload_policy();
+  EXPECT_EQ(count_rules(), 0);
+}
+
 TEST_F(ReloadTest, AppliesToLeasesThatAreRestoredLate) {
   start_member();
   place_order(make_order());
