@@ -159,9 +159,9 @@ void add_ineffective_rule_warnings(const Json& incident, const MemberDirectory& 
     for (const Json& entry : incident.at(list)) {
       if (entry.value("limit_state", Json()) != "ineffective") continue;
       document.push_back(
-          {.paragraph = fmt::format("Warning: {} has announced a rule for link {}, but the flood "
+          {.paragraph = fmt::format("Warning: {} has a rule for link {}, but the flood "
                                     "still arrives from there. "
-                                    "Its router may not accept the route.",
+                                    "Its router may not apply the rule.",
                                     members.get_label(entry.at("asn")), entry.value("link", ""))});
     }
   }

@@ -217,7 +217,7 @@ bool EntryRecord::record_plan(const std::string& incident_id, const LimitPlan& p
                               const LeaseSet& leases) {
   for (const auto& [link, state] : plan.limit_states) {
     if (state == wire::LIMIT_STATE_INEFFECTIVE && limit_states_[link] != state) {
-      spdlog::warn("incident {}: the flood still arrives despite the announced rule at {} link {}",
+      spdlog::warn("incident {}: the flood still arrives despite the rule at {} link {}",
                    incident_id, link.asn, link.id);
     }
   }

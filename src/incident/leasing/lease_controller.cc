@@ -10,6 +10,7 @@
 #include "common/text.h"
 #include "incident/leasing/order_timing.h"
 #include "incident/leasing/reported_status.h"
+#include "incident/planning/packet_sizes.h"
 #include "lease/lease.h"
 #include "lease/lease_table.h"
 #include "lease/limit_checks.h"
@@ -41,6 +42,7 @@ bool needs_update(const TrackedLease& lease, const DesiredLimit& desired) {
                      kMinClassReductionFactor) ||
          has_changed(old.classes().retransmitted_pps(), limit.classes().retransmitted_pps(),
                      kMinClassReductionFactor) ||
+         (limit.mean_length() > 0 && !is_similar_length(old.mean_length(), limit.mean_length())) ||
          old.placement() != limit.placement() || old.is_dry_run() != limit.is_dry_run() ||
          (limit.is_forgery_proven() && !old.is_forgery_proven());
 }

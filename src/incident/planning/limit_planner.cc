@@ -6,6 +6,7 @@
 #include "incident/planning/lease_renewal.h"
 #include "incident/planning/link_overrides.h"
 #include "incident/planning/observations.h"
+#include "incident/planning/packet_sizes.h"
 #include "incident/planning/rate_allocation.h"
 #include "incident/planning/rule_replacement.h"
 #include "incident/planning/sampled_entries.h"
@@ -104,6 +105,7 @@ LimitPlan plan_limits(PlanInput input) {
                  .flood_time = verdicts.flood_time,
                  .unexplained_pps = measure_unexplained_traffic(input, verdicts, limits)};
   plan.proposals = withhold_limits(input, verdicts, limits);
+  set_mean_lengths(input, limits);
   plan.limit_states = find_limit_states(input, lease_index, verdicts, limits);
   for (const DirectedLink& port : superseded_ports)
     plan.limit_states[port] = wire::LIMIT_STATE_LIMITED;

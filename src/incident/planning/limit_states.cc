@@ -57,22 +57,50 @@ bool passes_flood(const PlanInput& input, const LimitKey& key, const DesiredLimi
          (desired.is_manual || desired.flood_time > input.now - kEvidenceWindow);
 }
 
-// Nothing confirms an announced rule. It has no effect if the victim's samples since the route's
-// arrival show most of what the link counts, at over twice the rule's rates.
-bool is_ineffective(const PlanInput& input, const LimitKey& key, const Assessment* assessment) {
+// True if the victim's samples since the rule's arrival show most of what the link counts, at over
+// twice the rule's rates.
+bool delivers_flood(const LimitKey& key, const TrackedLease& lease, const Assessment* assessment,
+                    double rate_pps) {
   constexpr Duration kRoutePropagationTime = 2s;
   constexpr double kMinDeliveredFraction = 0.75;
-  const TrackedLease* lease = input.leases.find_enforced_lease(key);
-  if (lease == nullptr || lease->status->state() != wire::LEASE_STATE_ANNOUNCED ||
-      key.link.direction != wire::DIRECTION_IN || assessment == nullptr ||
+  if (key.link.direction != wire::DIRECTION_IN || assessment == nullptr ||
       !assessment->is_current || assessment->evidence->samples.empty() ||
-      assessment->evidence->get_oldest_time() < lease->state_time + kRoutePropagationTime) {
+      assessment->evidence->get_oldest_time() < lease.state_time + kRoutePropagationTime) {
     return false;
   }
   const LinkTraffic& traffic = assessment->traffic;
-  const double rate_pps = std::max(lease->get_total_pps(), lease->status->limit().rate_pps());
   return traffic.delivered_pps >
          std::max(kMinDeliveredFraction * traffic.offered_pps, 2 * rate_pps);
+}
+
+// True if no rule that may receive the packets of `key` has dropped one since `start`. Another
+// incident's rule has no counter here, so it may have.
+bool lacks_drops_since(const PlanInput& input, const LimitKey& key,
+                       const std::set<TrafficFilter>& rules, TimePoint start) {
+  return std::ranges::all_of(rules, [&](const TrafficFilter& rule) {
+    if (!intersects_by_vector(rule, key.rule)) return true;
+    const TrackedLease* lease = input.leases.find_enforced_lease({key.link, rule});
+    return lease != nullptr && lease->status->has_dropped_packet_count() &&
+           std::max(lease->state_time, lease->drop_time) < start;
+  });
+}
+
+// True if a measurement contradicts the rule of `key`, which is one of the link's `rules`. Nothing
+// confirms an announced rule, so the victim's samples decide. An active rule has a drop counter,
+// which must rise while the link counts over twice the rule's rates.
+bool is_ineffective(const PlanInput& input, const LimitKey& key,
+                    const std::set<TrafficFilter>& rules, const Assessment* assessment) {
+  const TrackedLease* lease = input.leases.find_enforced_lease(key);
+  if (lease == nullptr) return false;
+  const double rate_pps = std::max(lease->get_total_pps(), lease->status->limit().rate_pps());
+  const bool is_delivered = delivers_flood(key, *lease, assessment, rate_pps);
+  if (lease->status->state() == wire::LEASE_STATE_ANNOUNCED) return is_delivered;
+  const std::optional<LinkCount> count = input.counts.find_count(key.link, key.rule, input.now);
+  if (!count || count->offered_pps <= 2 * rate_pps) return false;
+  const TimePoint start = count->time - kEvidenceWindow;
+  if (lease->pause.time >= start || !lacks_drops_since(input, key, rules, start)) return false;
+  // A counter that has stopped may be outdated. Flow records outlast their flood.
+  return lease->status->dropped_packet_count() == 0 || (is_delivered && !count->is_sampled);
 }
 
 // The flood of a boundary is limited by a fallback on the next link, or upstream at a member that
@@ -100,7 +128,7 @@ LimitStates find_limit_states(const PlanInput& input, const LeaseIndex& lease_in
   const auto add_flood = [&](const LimitKey& key, const Assessment* assessment) {
     const auto desired = limits.find(key);
     wire::LimitState state = wire::LIMIT_STATE_UNLIMITED;
-    if (is_ineffective(input, key, assessment)) {
+    if (is_ineffective(input, key, rules[key.link], assessment)) {
       state = wire::LIMIT_STATE_INEFFECTIVE;
     } else if (matches_flood(rules[key.link], key.rule, assessment)) {
       state = desired != limits.end() && passes_flood(input, key, desired->second)

@@ -257,7 +257,7 @@ TEST_F(PlainRuleTest, IsWithdrawnForASignatureThatLacksCapacity) {
   EXPECT_EQ(get_rule("c-edge").match.filter.upper_layer_length, 908);
 }
 
-TEST_F(PlainRuleTest, HasNoMeanLengthUnlikeASignature) {
+TEST_F(PlainRuleTest, HasTheMeanLengthOfItsTraffic) {
   data_plane_traits_['c'] = {.is_router_wide = true};
   add_flow(kFromC, 100).spec.vector = wire::VECTOR_UDP;
   Flow& flood = add_flow(kFromC, 0);
@@ -273,7 +273,26 @@ TEST_F(PlainRuleTest, HasNoMeanLengthUnlikeASignature) {
   flood.spec.headers = {};
   run_for(80s);
   EXPECT_EQ(get_rule("").match.filter.vector, wire::VECTOR_UDP);
-  EXPECT_EQ(get_rule("").mean_length, 0);
+  EXPECT_EQ(get_rule("").mean_length, 64);
+}
+
+TEST_F(PlainRuleTest, MeanLengthReturnsToThatOfTheClientsAfterAnOrderedFlood) {
+  data_plane_traits_['c'] = {.is_router_wide = true};
+  Flow& clients = add_flow(kFromC, 20);
+  Flow& flood = add_flow(kFromC, 0);
+  clients.spec.vector = flood.spec.vector = wire::VECTOR_UDP;
+  clients.spec.headers.payload_size = flood.spec.headers.payload_size = 100;
+  start_alliance();
+  run_for(5s);
+  flood.pps = 3000;
+  open_incident({.filter = {make_alert().filter.destination, wire::VECTOR_UDP}});
+  override_link("c-edge", LinkOverride::MODE_PINNED, 200);
+  run_for(10s);
+  EXPECT_EQ(get_rule("").mean_length, 108);
+  flood.pps = 0;
+  clients.spec.headers.payload_size = 1200;
+  run_for(5s);
+  EXPECT_NEAR(get_rule("").mean_length, 1208, 250);
 }
 
 TEST_F(IncidentTest, AllVectorsOfYoungFloodAreLimitedWithinTwoSeconds) {

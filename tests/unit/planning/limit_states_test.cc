@@ -61,6 +61,26 @@ TEST_F(LimitStatesTest, AnnouncedRuleIsIneffectiveIfLaterSamplesShowItsFlood) {
   EXPECT_EQ(get_state(), wire::LIMIT_STATE_LIMITED);
 }
 
+TEST_F(LimitStatesTest, ActiveRuleIsIneffectiveIfItDropsNoneOfItsFlood) {
+  add_traffic(kEdge, add_signature_group(123, 200), 9000, 200);
+  TrackedLease& lease = add_lease({kEdge, get_filter(0)}, 45);
+  lease.status->set_dropped_packet_count(0);
+  lease.drop_time = lease.state_time;
+  EXPECT_EQ(get_state(), wire::LIMIT_STATE_INEFFECTIVE);
+  lease.status->set_dropped_packet_count(1000);
+  EXPECT_EQ(get_state(), wire::LIMIT_STATE_INEFFECTIVE);
+  lease.drop_time = now_ - 1s;
+  EXPECT_EQ(get_state(), wire::LIMIT_STATE_LIMITED);
+  // The counter may be outdated, so it needs the samples' confirmation.
+  lease.drop_time = lease.state_time;
+  stream_.found.entries[0].traffic[0].delivered_pps = 45;
+  EXPECT_EQ(get_state(), wire::LIMIT_STATE_LIMITED);
+  lease.status->set_dropped_packet_count(0);
+  EXPECT_EQ(get_state(), wire::LIMIT_STATE_INEFFECTIVE);
+  lease.pause.time = now_ - 1s;  // The flood has just resumed.
+  EXPECT_EQ(get_state(), wire::LIMIT_STATE_LIMITED);
+}
+
 TEST_F(LimitStatesTest, OrderAboveTheFloodsRateDoesNotLimitIt) {
   add_traffic(kEdge, add_plain_group(200), 9000, 200);
   add_override(kEdge, LinkOverride::MODE_ORDERED).set_rate_pps(20'000);
