@@ -434,20 +434,31 @@ void DecisionService::describe_revocations(std::vector<wire::LeaseStatus>& lease
 
 void DecisionService::inspect_leases(const std::vector<wire::LeaseStatus>& leases,
                                      std::function<void(DecisionOutcome)> on_done) {
+  // By lease index. The holders come first, and then the previous enforcers of moved links.
+  std::vector<std::pair<size_t, std::string>> targets;
+  targets.reserve(leases.size());
+  for (const wire::LeaseStatus& status : leases) {
+    targets.emplace_back(targets.size(),
+                         enforcers_.find_enforcer(status.lease_id(), status.limit().link()));
+  }
+  for (size_t index = 0; index < leases.size(); ++index) {
+    for (std::string& name : enforcers_.list_previous_holders(leases[index].lease_id())) {
+      if (name != targets[index].second) targets.emplace_back(index, std::move(name));
+    }
+  }
   collect_results<EnforcerPool::CommandResult>(
-      leases.size(),
+      targets.size(),
       [&](size_t index, auto on_result) {
-        const wire::LeaseStatus& status = leases[index];
         wire::LeaseCommand command;
-        *command.mutable_inspection() = status;
-        enforcers_.send_command(enforcers_.find_enforcer(status.lease_id(), status.limit().link()),
-                                std::move(command), std::move(on_result));
+        *command.mutable_inspection() = leases[targets[index].first];
+        enforcers_.send_command(targets[index].second, std::move(command), std::move(on_result));
       },
       [leases,
        on_done = std::move(on_done)](const std::vector<EnforcerPool::CommandResult>& results) {
         DecisionOutcome outcome{leases};
         for (size_t index = 0; index < results.size(); ++index) {
-          if (results[index]) outcome.leases[index] = results[index]->lease();
+          if (results[index] && index < leases.size())
+            outcome.leases[index] = results[index]->lease();
           if (!results[index] || !results[index]->is_applied()) outcome.is_applied = false;
         }
         on_done(std::move(outcome));

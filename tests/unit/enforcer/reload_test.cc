@@ -278,6 +278,17 @@ TEST_P(MovedLinkTest, OldRuleIsListedAndRevocableWhileTheNewEnforcerIsDown) {
   EXPECT_EQ(count_rules(), 0);
 }
 
+TEST_P(MovedLinkTest, RevocationIsNotAppliedWhileTheOldEnforcerKeepsItsRule) {
+  connect_both_enforcers();
+  network_.set_interceptor([this](const NodeId& sender, const NodeId& receiver, wire::Envelope&) {
+    return sender != enforcer_node_ && receiver != enforcer_node_;
+  });
+  ASSERT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_ACTIVE);
+  const Result<DecisionOutcome> outcome = revoke_lease(lease_);
+  ASSERT_EQ(count_rules(), 1);
+  EXPECT_FALSE(outcome.value().is_applied);
+}
+
 TEST_P(MovedLinkTest, CloseEndsTheOldRule) {
   connect_both_enforcers();
   EXPECT_EQ(send_order(make_close()).order().leases().size(), 1);
