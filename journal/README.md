@@ -37,6 +37,8 @@ at its time; [docs/](../docs/architecture.md) describes the present. A supersede
 
 ## Incidents
 
+- [retention-horizon](retention-horizon.md): Why an expired identifier stays deleted.
+- [settings-versions](settings-versions.md): Orders of a replica that lacks a confirmed setting.
 - [one-trip](one-trip.md): The order that travels with the query.
 - [incident-driver](incident-driver.md): Which replica drives, and how alerts merge. *Partly superseded.*
 - [aggregation](aggregation.md): When a prefix rule replaces host rules.

@@ -263,6 +263,11 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Alerts, closes, merges and overrides
 
+- [A change that had lost got status 200](bug-lost-change-is-confirmed.md)
+- [A `udp` rule limited a link that was lifted for `dns_response`](bug-udp-rule-ignores-dns-lift.md)
+- [Closing a `udp` incident ended a `dns_response` incident](bug-udp-close-ends-dns-incident.md)
+- [A token named `bifrost` acted as the manager](bug-token-named-like-the-manager.md)
+- [Alerts for other hosts ended a silence](bug-alerts-evict-silence.md)
 - [A prefix's repeated alert replaced a host's acknowledged rate](bug-acknowledged-rate-replaced.md)
 - [A pinned link was named after a restart or during a partition](bug-adopted-override-names-link.md)
 - [An alert was answered with a closed identifier](bug-alert-gets-closed-identifier.md)
@@ -300,6 +305,15 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Replicas, disks and restarts
 
+- [A stalled disk blocked the replies to changes](bug-stalled-disk-blocks-replies.md)
+- [A retry at another replica left two results](bug-retry-at-other-replica-differs.md)
+- [An `ETag` from a faster clock replaced a later change](bug-skewed-etag-wins.md)
+- [A confirmed alert was not resumed because another copy got 503](bug-refused-copy-blocks-resumption.md)
+- [An alert that was replicated late was forgotten](bug-late-alert-is-no-activity.md)
+- [A closed incident listed a later flood](bug-closed-incident-lists-later-flood.md)
+- [A partitioned driver overruled confirmed settings](bug-partitioned-driver-undoes-lift.md)
+- [An evicted tombstone reopened a closed incident](bug-evicted-tombstone-reopens-incident.md)
+- [A restart deleted retained incidents](bug-restart-deletes-retained-incidents.md)
 - [After a restart without the other replica, an alert undid a lift](bug-alert-after-restart-ignores-lift.md)
 - [The manual's backup omitted the archive behind a symbolic link](bug-backup-omits-archive.md)
 - [A backup of a running manager lacked its changes](bug-backup-omits-wal.md)
@@ -331,6 +345,8 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Revocations and approvals
 
+- [A revocation was `applied` while a moved link's old rule still dropped](bug-moved-link-revocation-applied.md)
+- [A partitioned enforcer granted a lease despite a confirmed revocation](bug-partitioned-enforcer-misses-revocation.md)
 - [An approval of a signature approved the whole vector](bug-approval-covers-wider-signature.md)
 - [An approval lifted revocations of other addresses and incidents](bug-approval-lifts-other-revocations.md)
 - [A conditional approval at a stale replica lifted a revocation](bug-conditional-approval-lifts-revocation.md)
@@ -349,6 +365,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Audit log, reports and drop totals
 
+- [An expired incident's audit records lacked its merged identifiers](bug-audit-filter-omits-expired-merges.md)
 - [A lease that a replica listed had no report there](bug-listed-lease-without-report.md)
 - [The abuse report lost its drop count](bug-abuse-report-loses-drops.md)
 - [The abuse report omitted an incident's other targets](bug-abuse-report-omits-targets.md)
@@ -402,6 +419,8 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Hostile input and resource limits
 
+- [A close with an ancient version blocked all later alerts](bug-ancient-version-blocks-alerts.md)
+- [A name that was not UTF-8 corrupted the store](bug-invalid-utf8-corrupts-store.md)
 - [A starting replica obeyed a session that was signed out](bug-starting-replica-accepts-ended-session.md)
 - [`sign-out` ended no session if the name's case differed](bug-sign-out-name-case.md)
 - [A prefix that was added to a token showed its previous holder's incidents](bug-added-prefix-shows-previous-holder.md)

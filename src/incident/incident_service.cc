@@ -134,14 +134,14 @@ void IncidentService::set_tolerated_rate(const std::string& id, PacketRate rate,
                                          std::optional<Version> version) {
   wire::IncidentEvent setting;
   setting.set_tolerated_pps(rate.pps);
-  change_setting(id, std::move(setting), actor, std::move(on_done), version);
+  change_setting(id, setting, actor, std::move(on_done), version);
 }
 
 void IncidentService::reset_tolerated_rate(const std::string& id, const std::string& actor,
                                            ChangeCallback on_done, std::optional<Version> version) {
   wire::IncidentEvent setting;
   setting.set_clears_tolerated_rate(true);
-  change_setting(id, std::move(setting), actor, std::move(on_done), version);
+  change_setting(id, setting, actor, std::move(on_done), version);
 }
 
 void IncidentService::set_link_override(const std::string& id, const LinkOverride& choice,
@@ -149,7 +149,7 @@ void IncidentService::set_link_override(const std::string& id, const LinkOverrid
                                         std::optional<Version> version) {
   wire::IncidentEvent setting;
   *setting.mutable_link_override() = choice;
-  change_setting(id, std::move(setting), actor, std::move(on_done), version);
+  change_setting(id, setting, actor, std::move(on_done), version);
 }
 
 Result<> IncidentService::validate_override(const IncidentRecord& incident,

@@ -1,0 +1,15 @@
+# A partitioned enforcer granted a lease despite a confirmed revocation
+
+**Found by:** a tester (a model), on the daemons.
+
+**Symptom:** Both managers confirmed a revocation without the enforcer. One then lost its disk and the other failed, and the
+requester's next lease was active.
+
+**Cause:** The enforcer decided once per process that it had all decisions.
+
+**Fix:** It decides again whenever it has had no responsive manager, as after a restart.
+
+**Cost:** If it then meets only a manager with an empty disk, new leases await approval until another returns, even if nothing was
+revoked.
+
+**Tests:** `DecisionsTest.EnforcerThatWasCutOffFromAllReplicasIsNoQuorum`.
