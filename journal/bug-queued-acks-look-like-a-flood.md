@@ -7,7 +7,7 @@ The simulator's `queues` family then showed it with standing, draining and burst
 Failures counted once they had lasted 4 s. A member that decides on a query's arrival did not even wait for that.
 
 **Fix.** In a widened round, the buckets show how long each entry's packets took. Behind a queue, failures without concurrent completions are treated as delayed clients, at any age.
-From a measured 2.5 s, all failures are. Widened rounds carry no order, so only the victim decides.
+From a measured 2.5 s, all failures are. Widened rounds carry no order, so only the victim decides. In other rounds, a member leaves failures without concurrent completions to the victim (`queues` 29).
 
 **Failed attempt.** Adding the queue's delay to the 4 s passed the tester's case, but 4 of 100 schedules still limited clients: their retransmissions exceeded the link's peak.
 

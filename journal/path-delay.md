@@ -27,6 +27,21 @@ bounded the path's delay to that window. An inbound match on an edge link needs 
 The round's outcome waits for that lookup. Delivering it first would have counted the entry's samples as untraced in shares and rates, and started a further round.
 The cost is one round trip before the first name of a link with transit, and again whenever its own rate has grown by a quarter. Limits in the query do not wait.
 
+## Checks
+
+A tester's router model with real daemons had standing queues of 3 and 10 s, a draining and a bursty one. In each, only the true entry was named, after 0.3 s. Its case with queued clients needed
+[a further fix](bug-queued-acks-look-like-a-flood.md).
+
+The simulator's `queues` family has one or two queues of 0.5 to 5 s each. Under the gate, none of seeds 1 to 320 breaks P2, L2 or L3. Thirteen break another check:
+
+| Seeds | Check | Cause |
+|---|---|---|
+| 37, 180, 187 | `deadline` | Two queues add up to 6.5 to 9.3 s, and the name is due in 10 s |
+| 21 | `deadline` | Probably the cost of that fix: the SYN flood is about as large as the queued clients on its links |
+| 176, 237, 266, 290, 299 | `deadline`; in 299 also `clients` | Not diagnosed |
+| 76, 134, 312 | L1 | Not diagnosed |
+| 282 | `clients`, `release` | Not diagnosed |
+
 ## What remains
 
 - A delay of over 30 s, or one beside a gap in the same upstream link, still passes for an entry.

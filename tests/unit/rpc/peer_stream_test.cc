@@ -2,6 +2,7 @@
 #include "rpc/peer_stream.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -60,6 +61,8 @@ class PeerStreamTest : public testing::Test {
   struct Host {
     SocketAddress address;
     double inbound_loss = 0;
+    double outbound_bps = INFINITY;  // Behind a buffer of 100 ms.
+    TimePoint link_free_time = TimePoint::min();
     UdpSocket::ReceiveHandler receive_datagram;
     std::vector<std::string> sent_datagrams;
     std::unique_ptr<DatagramPort> port;
@@ -88,8 +91,12 @@ class PeerStreamTest : public testing::Test {
           std::bernoulli_distribution(remote_.inbound_loss)(test_.random_)) {
         return;
       }
+      const TimePoint now = test_.loop_.now();
+      if (local_.link_free_time > now + 100ms) return;
+      local_.link_free_time = std::max(local_.link_free_time, now) +
+                              from_seconds(8.0 * double(payload.size()) / local_.outbound_bps);
       const Duration jitter(test_.random_() % Duration(2ms).count());
-      test_.loop_.post_after(kOneWayDelay + jitter,
+      test_.loop_.post_after(local_.link_free_time - now + kOneWayDelay + jitter,
                              [&local = local_, &remote = remote_, bytes = std::string(payload)] {
                                remote.receive_datagram(local.address, bytes);
                              });
@@ -280,6 +287,18 @@ TEST_P(PeerStreamLossTest, ConnectsWithoutTcp) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Losses, PeerStreamLossTest, testing::Values(0, 0.5, 0.9));
+
+TEST_F(PeerStreamTest, KnownIssueCopiesCrowdOutTheStreamOnASlowLink) {
+  connect_by_tcp();
+  congest_victim(0);
+  victim_.outbound_bps = 4e6;
+  for (int index = 0; index < 50; ++index) {
+    write_random_bytes(victim_, 120'000);  // 60% of the link.
+    loop_.run_for(400ms);
+  }
+  loop_.run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(neighbor_.input.size(), 50 * 120'000), "6000000");
+}
 
 TEST_F(PeerStreamTest, RateIsBounded) {
   connect_by_tcp();
