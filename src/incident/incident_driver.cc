@@ -123,17 +123,20 @@ void IncidentDriver::run_step() {
   }
   for (SampleStream* stream : streams_.all) stream->window.advance_time(now);
 
-  SampleStream& stream = *std::ranges::min(
-      streams_.all, {}, [&](const auto* each) { return scheduler_.get_due_time(*each); });
+  const bool is_unpaced = scheduler_.is_unpaced_round_due();
+  const auto get_due_time = [&](const auto* each) { return scheduler_.get_due_time(*each); };
+  SampleStream& stream =
+      is_unpaced ? streams_.own : *std::ranges::min(streams_.all, {}, get_due_time);
   const TimePoint status_round_time = get_status_round_time();
   TimePoint round_time = std::max(
       {scheduler_.get_earliest_round_time(), sampling_deadline_, scheduler_.get_due_time(stream)});
-  if (now >= round_time && (yields_to_first_rounds(stream) || !rounds_.admit_round()))
+  if (now >= round_time && !is_unpaced &&
+      (yields_to_first_rounds(stream) || !rounds_.admit_round()))
     round_time = now + kPollInterval;
 
   is_awaiting_reply_ = true;
   if (now >= round_time) {
-    if (!resume_round()) advance_stream(stream);
+    if (is_unpaced || !resume_round()) advance_stream(stream);
     return;
   }
   if (now >= status_round_time) return start_status_round();

@@ -18,6 +18,9 @@ constexpr double kMeanRateGain = 0.05;  // Per poll.
 // Samples show the effect of new limits only after this time. See journal/incident-latency.md.
 constexpr Duration kLimitSettlingTime = 1s;
 constexpr Duration kHistoryRoundInterval = 700ms;
+// A rise earns this many unpaced rounds. Their samples cover the time in which L4 is due.
+constexpr int kUnpacedRoundCount = 3;
+constexpr Duration kFirstUnpacedRoundDelay = 1s;
 // A missed round is repeated after one to three times this. The incidents that share a busy link
 // and have no entry yet go first.
 constexpr Duration kFirstEntryRepeatDelay = 1s;
@@ -38,7 +41,11 @@ RoundScheduler::RoundScheduler(const DriverEnvironment& environment,
 }
 
 void RoundScheduler::advance_time() {
-  if (is_urgent()) urgent_time_ = loop_.now();
+  if (is_urgent()) {
+    urgent_time_ = loop_.now();
+  } else {
+    unpaced_round_count_ = 0;
+  }
   if (!rounds_.get_pacer().is_congested())
     missed_rounds_.queue_due_repetitions(history_, loop_.now());
   history_.remove_expired(loop_.now());
@@ -136,7 +143,14 @@ TimePoint RoundScheduler::get_due_time(const SampleStream& stream) const {
                      : TimePoint::max();
 }
 
+bool RoundScheduler::is_unpaced_round_due() const {
+  return unpaced_round_count_ > 0 && rounds_.get_pacer().is_congested() &&
+         !rounds_.is_round_outstanding() &&
+         loop_.now() >= std::max(unpaced_round_time_, get_due_time(streams_.own));
+}
+
 TimePoint RoundScheduler::get_earliest_round_time() const {
+  if (is_unpaced_round_due()) return next_evaluation_time_;
   // A second look waits neither for the survey of the first nor for its evaluation interval, which
   // the next round makes up for.
   if (streams_.own.is_second_look_due) return rounds_.get_pacer().get_earliest_round_time();
@@ -235,6 +249,9 @@ void RoundScheduler::detect_rise(const Measurement& measurement, double sought_p
   const bool is_new_rise = std::exchange(rise_time_, now) < now - kMaxSampledDuration;
   if (is_new_rise && reset_budget_.take_token(kBackoffResetsPerSecond, now)) {
     streams_.own.schedule.reset_backoff();
+    // The rise of an incident's first flood would add rounds to a burst of alerts.
+    unpaced_round_count_ = has_named_entry_ ? kUnpacedRoundCount : 0;
+    unpaced_round_time_ = now + kFirstUnpacedRoundDelay;
   }
 }
 
@@ -246,6 +263,11 @@ void RoundScheduler::record_plan(bool has_named_entry, bool has_unexplained_floo
 void RoundScheduler::record_round_start(SampleStream& stream) {
   last_round_time_ = loop_.now();
   stream.schedule.record_round(last_round_time_);
+  if (&stream == &streams_.own && unpaced_round_count_ > 0 &&
+      last_round_time_ >= unpaced_round_time_) {
+    --unpaced_round_count_;
+    unpaced_round_time_ = last_round_time_ + kMaxSampledDuration;
+  }
   next_evaluation_time_ =
       std::max(next_evaluation_time_, last_round_time_) + kMinEvaluationInterval;
 }

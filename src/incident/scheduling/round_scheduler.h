@@ -37,6 +37,9 @@ class RoundScheduler {
   TimePoint get_due_time(const SampleStream& stream) const;
   // No stream's round may start earlier.
   TimePoint get_earliest_round_time() const;
+  // True if a round of the victim's samples is due for a further flood. It repeats nothing, so it
+  // waits for neither the backoff nor the retry budget that slow members have caused.
+  bool is_unpaced_round_due() const;
   // True while rules account for the victim's flood, and nothing changes. As of advance_time().
   bool is_steady() const { return is_steady_; }
   TimePoint get_status_round_time() const;
@@ -95,6 +98,8 @@ class RoundScheduler {
   bool has_requested_profile_ = false;     // A probe has answered a measurement that asks for it.
   std::optional<double> mean_victim_pps_;  // Since its latest step.
   TimePoint rise_time_ = TimePoint::min();
+  int unpaced_round_count_ = 0;  // Left of those that the latest rise has earned.
+  TimePoint unpaced_round_time_;
   TimePoint recovery_time_ = TimePoint::min();  // When an unreached member answered a round.
   bool awaits_recovered_member_ = false;
   TokenBucket reset_budget_;

@@ -204,5 +204,31 @@ TEST_F(SlowRoundTripTest, BusyMemberStaysListedWhileOnlyNewerSamplesHaveItsAnswe
   EXPECT_THAT(get_named_links(), testing::Contains("d-edge"));
 }
 
+TEST_F(SlowRoundTripTest, BusyMembersOffThePathDoNotDelayTheLimitsOfANewEntry) {
+  constexpr size_t kHostCount = 20;
+  const auto format_host = [](size_t index) {
+    return fmt::format("198.18.{}.{}", index / 2, 1 + index % 2 * 128);
+  };
+  start_alliance();
+  network_.set_interceptor([](const NodeId& sender, const NodeId&, wire::Envelope& message) {
+    if (sender.asn >= get_asn('c') && message.has_delegation_reply()) {
+      wire::DelegationReply& reply = *message.mutable_delegation_reply();
+      reply.clear_answers();
+      reply.mutable_rejection()->set_reason(wire::FAILURE_REASON_BUSY);
+    }
+    return true;
+  });
+  for (size_t index = 0; index < kHostCount; ++index) add_flow(kFromB, 100, format_host(index));
+  run_for(3s);
+  for (size_t index = 0; index < kHostCount; ++index)
+    ASSERT_TRUE(submit_alert(make_alert(format_host(index))));
+  run_for(20s);
+  ASSERT_EQ(get_rules().size(), kHostCount);
+  for (size_t index = 0; index < kHostCount; ++index)
+    add_flow({"b-edge2", "a-b", "a-victim"}, 100, format_host(index));
+  run_for(10s);
+  EXPECT_EQ(get_rules().size(), 2 * kHostCount);
+}
+
 }  // namespace
 }  // namespace bifrost
