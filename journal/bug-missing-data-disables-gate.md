@@ -14,4 +14,4 @@ No aggregate covers a host with its own capacity or policy. One declared capacit
 `capacity_bps`, a flood that neither fills the link nor loads a service is only proposed.
 
 **Tests.** `GateWithoutProbeTest`; `GateLoadTest`: `HostsWithOwnCapacitiesGetNoAggregate`, `EitherDeclaredCapacitySparesANewService` and
-`FloodThatARestartedProbeLearnsIsLimited`; `VictimTest.NewServiceWithinTheDeclaredLinkCapacityGetsNoRule`.
+`FloodThatARestartedProbeLearnsIsLimited`, `FloodSoonAfterAProbesRestartStaysLimited`; `VictimTest.NewServiceWithinTheDeclaredLinkCapacityGetsNoRule`.

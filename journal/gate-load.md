@@ -33,6 +33,8 @@ Other incidents' drops come from their findings. Without them, two limited vecto
 
 ## Wrong guesses
 
+- Detecting a restarted probe of the victim from its count in a query's answer. The test passed, but the schedules still failed. The victim's own
+  measurement now gives the counted time, and a budget from all normal traffic, which has learned the flood too, is not used then.
 - Dividing a capacity between an incident and all outside traffic in proportion. By calculation, a crowd outside the alert's vector would get almost
   nothing beside a flood of ten times its rate. The division now applies only between incidents.
 - Skipping the drops of every incident whose filter intersects. Fragments intersect DNS responses, so a rule ended after 65 s.
@@ -42,7 +44,15 @@ Other incidents' drops come from their findings. Without them, two limited vecto
 
 ## Results
 
-Mixed victim 77026 at a fiftieth of its rates loses 1.0% of its clients' packets, and 77068 gets no rule.
+`bifrost-bench victims --rate-scale 20` in simulated time, one run per case, before and after:
+
+| Cases | Innocent links | Entries missed | Legitimate packets lost | Time saturated |
+|---|---|---|---|---|
+| `--mixed`, seeds 77001 to 77120 | 6; 3 of 611 | 2; 2 of 109 | 3.05%; 2.64% | 1.7%; 0.8% |
+| `--capacities true`, seeds 88001 to 88060 | 5; 0 of 232 | 4; 7 of 128 | 3.65%; 3.60% | 0%; 0% |
+
+Seed 77026 fell from 21.0% to 1.0% lost, and 77068 from 29.3% to 0%. The three new innocent links are in 77041, where the samples give a false signature
+beside a real flood at this scale, but not at 15 or 30. The three new misses are the flood of 88044, which fits its declared link and costs no client a packet.
 
 ## Left
 

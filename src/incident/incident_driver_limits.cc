@@ -156,8 +156,6 @@ bool IncidentDriver::reconcile_limits(const SampleStream* logged_stream) {
   }
   streams_.offered.adopt_handshakes(streams_.own);
   shared_capacity_.update_capacity(settings_, now, capacity_);
-  capacity_.has_recent_profile |=
-      has_restarted_victim_probe(streams_.own, counts_, settings_.filter, now);
   const FloodFigures figures = get_figures();
   // A lease without a count drops an unknown part of the load.
   const auto lacks_count = [&](const LeaseSet::Leases::value_type& element) {
@@ -180,6 +178,8 @@ bool IncidentDriver::reconcile_limits(const SampleStream* logged_stream) {
       {},
       logged_stream,
       has_complete_load};
+  capacity_.has_recent_profile |= has_restarted_victim_probe(input, victim_);
+  input.capacity.has_recent_profile = capacity_.has_recent_profile;
   input.capacity.fallback_ceilings_pps = find_fallback_ceilings(input);
   LimitPlan plan = plan_limits(input);
   has_harmful_rule_ =

@@ -243,22 +243,14 @@ std::map<Vector, double> find_fallback_ceilings(const PlanInput& input) {
   return ceilings_pps;
 }
 
-bool has_restarted_victim_probe(const SampleStream& stream, const LinkCounts& counts,
-                                const TrafficFilter& filter, TimePoint now) {
+bool has_restarted_victim_probe(const PlanInput& input, const Measurement& victim) {
   constexpr Duration kMaxStartSkew = 3s;
-  if (stream.window.get_rounds().empty()) return false;
-  Duration entry_duration{};
-  for (const ConfirmedEntry& entry : stream.found.entries) {
-    if (const auto count = counts.find_count(entry.key.link, filter, now))
-      entry_duration = std::max(entry_duration, count->counted_duration);
-  }
-  const Asn local_asn = stream.window.get_rounds().back().result->get_origin();
-  return std::ranges::any_of(counts.list_links(local_asn), [&](const DirectedLink& link) {
-    const auto count = counts.find_count(link, filter, now);
-    return link.direction == wire::DIRECTION_OUT && count && count->offered_pps > 0 &&
-           count->time > now - kMaxCountSkew &&
-           count->counted_duration < entry_duration - kMaxStartSkew;
-  });
+  const auto has_counted_longer = [&](const ConfirmedEntry& entry) {
+    const auto count = input.counts.find_count(entry.key.link, input.settings.filter, input.now);
+    return count && count->counted_duration > *victim.counted_duration + kMaxStartSkew;
+  };
+  return victim.counted_duration &&
+         std::ranges::any_of(input.streams.front()->found.entries, has_counted_longer);
 }
 
 }  // namespace bifrost

@@ -27,7 +27,6 @@ std::map<Vector, double> find_fallback_ceilings(const PlanInput& input);
 
 // True if a probe of the victim has counted for less time than an entry's. It may have lost its
 // ceilings in a restart, and learned the flood since.
-bool has_restarted_victim_probe(const SampleStream& stream, const LinkCounts& counts,
-                                const TrafficFilter& filter, TimePoint now);
+bool has_restarted_victim_probe(const PlanInput& input, const Measurement& victim);
 
 }  // namespace bifrost

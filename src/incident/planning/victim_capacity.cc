@@ -223,11 +223,12 @@ std::optional<double> get_budget_fraction(const VictimCapacity& capacity,
       get_equivalent_pps(vector_rate + other_ports,
                          get_vector_rate(capacity.normal_rates, vector) + other_ports) /
       std::max(1.0, *ceiling_pps);
+  const bool may_include_flood = scope != LoadScope::kNormal && capacity.has_recent_profile;
   // A rare vector can rise by far more than the crowd does, as when many connections begin at once.
   const bool shares_budget =
       client_growth > 1 ? !capacity.loads_service(vector) : capacity.is_bounded_by_link(vector);
   if (const TrafficRate normal = capacity.sum_normal_traffic();
-      !is_separable(group) && normal.pps > 0 && shares_budget) {
+      !is_separable(group) && normal.pps > 0 && shares_budget && !may_include_flood) {
     ceiling_fraction =
         std::min(ceiling_fraction,
                  get_equivalent_pps(total_rate + capacity.background, normal) / (2 * normal.pps));

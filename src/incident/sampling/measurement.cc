@@ -375,6 +375,10 @@ Measurement combine_responses(std::span<const wire::SampleResponse* const> respo
     measurement.offered_bps += rates.offered_bps();
     measurement.packet_count += static_cast<double>(rates.observed_packet_count());
     measurement.peak_pps += rates.peak_pps();
+    if (rates.offered_pps() > 0 && rates.counted_ms() > 0) {
+      measurement.counted_duration = std::min<Duration>(
+          1ms * rates.counted_ms(), measurement.counted_duration.value_or(Duration::max()));
+    }
     total_packet_count += get_count(response);
   }
   if (selection.max_count == 0 || responses.empty()) return measurement;

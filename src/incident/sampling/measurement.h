@@ -43,6 +43,8 @@ struct Measurement {
   // For an earlier interval: the samples are inbound ones, and lack what arrived on unprobed links.
   // The next measurement of that interval has the outbound ones.
   bool lacks_outbound_samples = false;
+  // The shortest of the probes with traffic. See RateReport::counted_ms.
+  std::optional<Duration> counted_duration;
 };
 
 bool is_valid_response(const wire::SampleResponse& response);

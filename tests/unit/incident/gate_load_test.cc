@@ -281,15 +281,15 @@ TEST_F(GateLoadTest, FloodThatARestartedProbeLearnsIsLimited) {
 }
 
 TEST_F(GateLoadTest, FloodSoonAfterAProbesRestartStaysLimited) {
-  add_udp_flow(kFromB, 300);
+  add_flow(kFromB, 300).spec.vector = wire::VECTOR_TCP_ACK;
   start_gated_alliance();
   run_for(20s);
   kill_probe("a-victim@a");
   start_probe("a-victim@a");
-  run_for(2s);
-  const Flow& flood = add_udp_flow(kFromC, 3000);
-  run_for(8s);
-  open_incident(make_vector_alert(wire::VECTOR_UDP));
+  Flow& flood = add_flow(kFromC, 3000);
+  flood.spec.vector = wire::VECTOR_TCP_ACK;
+  run_for(4s);
+  open_incident(make_vector_alert(wire::VECTOR_ANY));
   run_for(10s);
   expect_limits_throughout({"c-edge"}, 120s);
   EXPECT_LT(measure_delivered_pps(flood, 5s), 0.25 * flood.pps);
