@@ -13,7 +13,7 @@ Sampling alone has the same effect: a host that shares its partition with 86,000
 sampling and eviction may have hidden, and every consumer takes that for the normal rate of a missing vector. Without normal packets, a shared source port is the
 signature. See [the design](busy-links.md).
 
-**Cost:** About 35 MB more for a full table, and a file of up to 14 MB per direction. New fields in the profile's message and file, which earlier releases ignore.
+**Cost:** By calculation, about 35 MB more for a full table, and a file of up to 14 MB per direction. New fields in the profile's message and file, which earlier releases ignore.
 On a busy link, a new vector needs 8 times the unseen rate to be a signature.
 
 **Tests:** `BusyVictimLinkTest`, `BusyLinkTest.EvictedHostIsNeverSilent`, `LinkRateSizesTheProfileTable`, `HostKeepsItsProfileDuringItsIncident`,

@@ -30,3 +30,24 @@ Only the table of the victim's own link makes a sample forgotten. Anyone can fil
 |---|---|
 | A rate sample that is 16 times as large | Rejected. Its entries are sorted on the event loop, and the error would only shrink with the cost |
 | **Counts in hashed cells** | Chosen. No keys and no eviction, and a collision errs toward a higher ceiling |
+
+## Measurements
+
+`bifrost-bench ingest --repeats 1`, in Mpps per core. The commit before these changes and the one with them ran alternately, three times each, on a shared host.
+
+| Case | Before | After | Cause of the difference |
+|---|---|---|---|
+| `probe_2m` | 85, 84, 83 | 76, 64, 65 | The host counter misses the cache, and takes 7% of the profile |
+| `probe_45m` | 91, 102, 95 | 97, 81, 78 | Not profiled |
+| `victim_45m` | 72, 62, 73 | 79, 76, 62 | |
+| `hosting_2m` | 40, 40, 42 | 39, 40, 37 | |
+| `victim_internal_acks_45m` | 58, 63, 62 | 33, 32, 35 | Its `link_rate_pps` is 45 million, so the budget now admits every forged flow |
+
+A victim's probe in the lab, with 1 Mpps in each direction, peaked at these resident sizes (one run of about 60 s each). An independent tester (a model) measured 735 MB before, in the first case.
+
+| Hosts | Connections | Resident size | Cores |
+|---|---|---|---|
+| 60,000 | 300,000 | 729 to 817 MB | 0.32 to 0.38 |
+| 60,000 | 600,000 | 1,041 MB | 0.35 |
+| 600,000 | 3 million | 947 to 983 MB | 0.38 to 0.39 |
+| 600,000 | 6 million | 1,005 MB | 0.37 |

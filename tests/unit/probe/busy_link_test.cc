@@ -1,6 +1,7 @@
 // A link whose traffic fills the probe's tables and sample budgets. Most tests leave `link_rate` at
 // its minimum, so that a twentieth of 2 Mpps does what a whole link does to the default sizes.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/unit/probe/probe_fixture.h"
 
@@ -159,6 +160,18 @@ TEST_F(BusyLinkTest, AckTimeoutCoversTheDestinationsOwnClients) {
             500);
 }
 
+TEST_F(BusyLinkTest, KnownIssueSlowMinorityOfOneHostsClientsIsIncomplete) {
+  add_initial_flow(make_handshakes({make_spec(kVictim), 5000}, 1));
+  add_initial_flow(make_handshakes({make_spec(kVictim), 25}, 1, 2s));
+  start_probe();
+  run_input(5s);
+  const wire::HandshakeReport report =
+      call_sampler(make_sample_request(make_filter(kVictim), 2s)).handshakes();
+  const size_t count = report.samples().ages_ms_size();
+  const size_t completed_count = decode_index_set(report.completed(), count).value().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(completed_count, count), "completed_count");
+}
+
 TEST_F(BusyLinkTest, AcksBeyondTheBudgetAreUnknownToOtherLinks) {
   Flow neighbors = make_neighbors(1.5 * HandshakeRecorder::kMaxAckPps);
   neighbors.has_random_ports = true;
@@ -219,6 +232,11 @@ TEST_F(BusyLinkCeilingTest, FollowsTheHostsOwnPeakEvenAcrossARestart) {
 
 TEST_F(BusyLinkCeilingTest, CoversTheSamplingErrorWhileTheRateIsEstimated) {
   EXPECT_GT(watch_rates(make_filter(kVictim, wire::VECTOR_UDP)).ceiling_pps(), 500);
+}
+
+TEST_F(BusyLinkCeilingTest, KnownIssueQuietPrefixHasTheLinksSamplingError) {
+  const double ceiling_pps = query_ceiling("198.18.0.0/24");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(ceiling_pps, 300), "ceiling_pps");
 }
 
 TEST_F(BusyLinkCeilingTest, CoversARiseButNoFlood) {
