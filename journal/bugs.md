@@ -54,6 +54,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 - [A busy link raised every host's ceiling](bug-busy-link-inflates-ceilings.md)
 - [An evicted host counted as silent, and got no signature](bug-evicted-host-is-silent.md)
+- [A flood on one IPv6 /64 got a rule for its whole /48](bug-ipv6-network-flood-alerts-site.md)
 - [A SYN flood on one host alerted its busy /16](bug-host-flood-alerts-busy-prefix.md)
 - [Ordinary traffic left a flooded host 96 samples a second](bug-neighbors-starve-samples.md)
 - [A ceiling missed a rise in the probe's fifth second](bug-ceiling-misses-fifth-second.md)

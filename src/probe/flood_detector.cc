@@ -45,8 +45,12 @@ double get_threshold_value(const DetectorThreshold& threshold, RateUnit unit) {
                              : threshold.rate.pps * kDefaultThresholdFrameSize * kBitsPerByte;
 }
 
-int get_subnet_length(const Prefix& prefix) {
-  return prefix.address.is_ipv6 ? 48 : 24;
+// Returns the lengths of the hosts and subnets within `prefix` and its own, longest first.
+std::set<int, std::greater<>> list_part_lengths(const Prefix& prefix) {
+  std::set<int, std::greater<>> lengths = {prefix.length};
+  for (const int length : prefix.address.is_ipv6 ? std::vector{128, 64, 48} : std::vector{32, 24})
+    lengths.insert(std::max(length, prefix.length));
+  return lengths;
 }
 
 struct PrefixRate {
@@ -298,10 +302,8 @@ std::vector<TrafficFilter> FloodDetector::narrow_to_failed_handshakes(
     aggregates[{address, address.get_bit_count()}].rate.packets = failed_rate;
   }
   if (aggregates.empty()) return {filter};
-  for (const int length : {get_subnet_length(destination), destination.length}) {
-    aggregates =
-        aggregate_prefixes(aggregates, std::max(length, destination.length), RateUnit::kPackets);
-  }
+  for (const int length : list_part_lengths(destination))
+    aggregates = aggregate_prefixes(aggregates, length, RateUnit::kPackets);
   std::vector<TrafficFilter> parts;
   double other_pps = rate.pps;
   for (const PrefixRate& part :
@@ -464,8 +466,7 @@ void FloodDetector::find_candidates(std::span<const RateSlice> slices, const Tra
   }
 
   const Prefix& own_prefix = scope.destination;
-  std::set<int, std::greater<>> lengths = {own_prefix.address.get_bit_count(),
-                                           get_subnet_length(own_prefix), own_prefix.length};
+  std::set<int, std::greater<>> lengths = list_part_lengths(own_prefix);
   std::set<Prefix> threshold_prefixes;
   for (const DetectorThreshold& threshold : thresholds) {
     if (!threshold.prefix || !own_prefix.contains(*threshold.prefix)) continue;
@@ -474,7 +475,6 @@ void FloodDetector::find_candidates(std::span<const RateSlice> slices, const Tra
   }
   std::map<Prefix, Aggregate> aggregates = aggregate_hosts(slices, own_prefix, scope.vector);
   for (const int length : lengths) {
-    if (length < own_prefix.length) break;
     aggregates = aggregate_prefixes(aggregates, length, unit);
     std::erase_if(aggregates, [&](const auto& entry) {
       const auto& [prefix, aggregate] = entry;

@@ -1,7 +1,7 @@
 // Finds floods toward the member's own prefixes on one direction of a link. It checks each host,
-// then the rest of each /24 or /48, then the rest of each own prefix, so that a flood spread over
-// many hosts is found and a flood on one host does not name its neighbors. What exceeds a threshold
-// is then judged by its handshakes, its packets and its ceiling.
+// then the rest of each /24, /64 or /48, then the rest of each own prefix, so that a flood spread
+// over many hosts is found and a flood on one host does not name its neighbors. What exceeds a
+// threshold is then judged by its handshakes, its packets and its ceiling.
 #pragma once
 
 #include <map>

@@ -80,8 +80,15 @@ TEST_F(FloodDetectorTest, UdpAlertNamesItsDominantVectors) {
 
 TEST_F(FloodDetectorTest, FindsFloodsSpreadOverASubnetOrAPrefix) {
   add_flow({make_spec("198.18.0.0"), 3000, kOut, 1 << 16});
-  add_flow({make_spec("2001:db8:7::", wire::VECTOR_ICMP), 3000, kOut, 1000});
+  for (int network = 0; network < 50; ++network) {
+    add_flow({make_spec(fmt::format("2001:db8:7:{}::", network), wire::VECTOR_ICMP), 60, kOut, 20});
+  }
   EXPECT_THAT(collect_alerts(), ElementsAre("tcp_syn to 198.18.0.0/16", "icmp to 2001:db8:7::/48"));
+}
+
+TEST_F(FloodDetectorTest, NamesAFloodedIpv6NetworkAndNotItsSite) {
+  add_flow({make_spec("2001:db8:7::", wire::VECTOR_ICMP), 3000, kOut, 1000});
+  EXPECT_THAT(collect_alerts(), ElementsAre("icmp to 2001:db8:7::/64"));
 }
 
 TEST_F(FloodDetectorTest, NamesTheDominantHostOfASubnet) {
