@@ -13,6 +13,23 @@
 #include "evidence/round_result.h"
 
 namespace bifrost {
+namespace {
+
+// Each vector and source port of `proposals` is a condition of its own. Without any, the link is.
+std::set<std::string> list_condition_keys(
+    const std::string& link_key,
+    std::span<const wire::IncidentFindings::Proposal* const> proposals) {
+  if (proposals.empty()) return {link_key};
+  std::set<std::string> keys;
+  for (const wire::IncidentFindings::Proposal* proposal : proposals) {
+    const wire::TrafficFilter& filter = proposal->limit().filter();
+    keys.insert(fmt::format("{}/{}", link_key, to_string(filter.vector())) +
+                (filter.has_source_port() ? fmt::format("/{}", filter.source_port()) : ""));
+  }
+  return keys;
+}
+
+}  // namespace
 
 std::vector<Json> NotificationTracker::find_notifications(
     const std::vector<IncidentView>& incidents, const std::vector<wire::LeaseStatus>& leases,
@@ -31,8 +48,8 @@ std::vector<Json> NotificationTracker::find_notifications(
   }
   std::erase_if(conditions_, [&](const auto& item) {
     const Condition& condition = item.second;
-    return condition.is_sent ? !subject_ids.contains(condition.subject_id)
-                             : condition.last_seen_time != now;
+    return condition.is_sent || condition.flood_number ? !subject_ids.contains(condition.subject_id)
+                                                       : condition.last_seen_time != now;
   });
   return notifications;
 }
@@ -42,6 +59,22 @@ bool NotificationTracker::observe_condition(const std::string& id, const std::st
   Condition& condition = conditions_.try_emplace(id, Condition{subject_id, now}).first->second;
   condition.last_seen_time = now;
   return now - condition.start_time >= hold_time && !std::exchange(condition.is_sent, true);
+}
+
+std::optional<std::string> NotificationTracker::observe_flood_condition(
+    const std::string& key, const std::string& incident_id, Duration hold_time, TimePoint now) {
+  if (const auto known = conditions_.find(key); known != conditions_.end() &&
+                                                known->second.flood_number &&
+                                                now - known->second.last_seen_time > hold_time) {
+    known->second.start_time = now;
+    known->second.is_sent = false;
+  }
+  if (!observe_condition(key, incident_id, hold_time, now)) return std::nullopt;
+  // Receivers discard a repeated `id`, and the replicas agree on the number of floods.
+  const size_t flood_number = std::max<size_t>(1, count_floods_(incident_id));
+  if (std::exchange(conditions_.at(key).flood_number, flood_number) == flood_number)
+    return std::nullopt;
+  return flood_number == 1 ? key : fmt::format("{}@{}", key, flood_number);
 }
 
 void NotificationTracker::check_incident(const IncidentView& incident, TimePoint now,
@@ -61,11 +94,11 @@ void NotificationTracker::check_incident(const IncidentView& incident, TimePoint
   check_entries(incident, now, output);
   check_reflections(incident, now, output);
   const wire::OverloadCause cause = incident.findings.overload_cause();
-  if (const std::string id = fmt::format("victim_overloaded/{}/{}", incident.id, to_string(cause));
-      cause != wire::OVERLOAD_CAUSE_NONE &&
-      observe_condition(id, incident.id, kOverloadHoldTime, now)) {
+  if (cause == wire::OVERLOAD_CAUSE_NONE) return;
+  const std::string key = fmt::format("victim_overloaded/{}/{}", incident.id, to_string(cause));
+  if (const auto id = observe_flood_condition(key, incident.id, kOverloadHoldTime, now)) {
     output.push_back(
-        {{"id", id},
+        {{"id", *id},
          {"event", "victim_overloaded"},
          {"text", fmt::format("The victim of incident {} receives {} of its capacity. {}",
                               incident.id, format_percentage(incident.findings.capacity_fraction()),
@@ -103,7 +136,7 @@ void NotificationTracker::check_close(const IncidentView& incident, TimePoint no
                     {"incident", std::move(json)}});
 }
 
-// A link gets one notification, with its proposals if it has any.
+// A link's notification has all of its proposals.
 void NotificationTracker::check_entries(const IncidentView& incident, TimePoint now,
                                         std::vector<Json>& output) {
   const wire::IncidentFindings& findings = incident.findings;
@@ -121,9 +154,14 @@ void NotificationTracker::check_entries(const IncidentView& incident, TimePoint 
       const auto& proposals = link_proposals[get_directed_link(entry)];
       if (!is_undecided && proposals.empty()) continue;
       const std::string event = is_undecided ? "entry_undecided" : "limit_proposed";
-      const std::string id = fmt::format("{}/{}/{}/{}/{}", event, incident.id, entry.asn(),
-                                         entry.link(), to_string(entry.direction()));
-      if (!observe_condition(id, incident.id, kUndecidedHoldTime, now)) continue;
+      const std::string link_key = fmt::format("{}/{}/{}/{}/{}", event, incident.id, entry.asn(),
+                                               entry.link(), to_string(entry.direction()));
+      std::optional<std::string> id;
+      for (const std::string& key : list_condition_keys(link_key, proposals)) {
+        auto new_id = observe_flood_condition(key, incident.id, kUndecidedHoldTime, now);
+        if (!id) id = std::move(new_id);
+      }
+      if (!id) continue;
       Json json = convert_entry(incident, entry, wire::VERDICT_UNDECIDED);
       std::string text =
           fmt::format("Link {} of AS{} {} in incident {}, with {} of the traffic. {}", entry.link(),
@@ -135,7 +173,7 @@ void NotificationTracker::check_entries(const IncidentView& incident, TimePoint 
         text += fmt::format(" Proposed: {}, limited to {}.", describe_traffic(rule),
                             describe_lease_rate(rule));
       if (!rules.empty()) text += " To order it: " + rules.front().value("command", "");
-      output.push_back({{"id", id},
+      output.push_back({{"id", *id},
                         {"event", event},
                         {"text", text},
                         {"incident_id", incident.id},
@@ -151,17 +189,18 @@ void NotificationTracker::check_reflections(const IncidentView& incident, TimePo
   for (const wire::Reflection& reflection : incident.findings.reflections()) {
     for (const wire::Reflection::Entry& entry : reflection.entries()) {
       if (entry.action() != wire::Reflection::ACTION_PROPOSED) continue;
-      const std::string id = fmt::format("request_limit_proposed/{}/{}/{}/{}/{}", incident.id,
-                                         entry.asn(), entry.link(), to_string(entry.direction()),
-                                         reflection.filter().destination_port());
-      if (!observe_condition(id, incident.id, kUndecidedHoldTime, now)) continue;
+      const std::string key = fmt::format("request_limit_proposed/{}/{}/{}/{}/{}", incident.id,
+                                          entry.asn(), entry.link(), to_string(entry.direction()),
+                                          reflection.filter().destination_port());
+      const auto id = observe_flood_condition(key, incident.id, kUndecidedHoldTime, now);
+      if (!id) continue;
       Json json = convert_request_entry(incident, entry);
       const std::string text = fmt::format(
           "The requests of the reflection in incident {} enter at link {} of AS{}. {} Proposed: "
           "{}. To order it: {}",
           incident.id, entry.link(), entry.asn(), json.value("explanation", ""),
           describe_traffic(json), json.value("command", ""));
-      output.push_back({{"id", id},
+      output.push_back({{"id", *id},
                         {"event", "request_limit_proposed"},
                         {"text", text},
                         {"incident_id", incident.id},

@@ -3,6 +3,7 @@
 // replica gives a condition the same identifier.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <vector>
@@ -26,8 +27,12 @@ class NotificationTracker {
   // For as long as a delivery is retried, the previous process may not have delivered a close.
   static constexpr Duration kRepeatedCloseAge = 10min;
 
+  // Returns the number of floods in the timeline of an open incident.
+  using FloodCounter = std::function<size_t(const std::string& incident_id)>;
+
   // Of the incidents that were closed before `start_time`, only the recent closes are reported.
-  explicit NotificationTracker(WallTime start_time) : start_time_(start_time) {}
+  NotificationTracker(WallTime start_time, FloodCounter count_floods)
+      : start_time_(start_time), count_floods_(std::move(count_floods)) {}
 
   // `leases` are the live ones in this member's network. Each result has "id", "event" and "text".
   std::vector<Json> find_notifications(const std::vector<IncidentView>& incidents,
@@ -43,11 +48,17 @@ class NotificationTracker {
     TimePoint start_time;
     TimePoint last_seen_time;
     bool is_sent = false;
+    std::optional<size_t> flood_number;  // Of the latest notification of a flood's condition.
   };
 
   // Returns true once, when the condition has lasted for `hold_time`.
   bool observe_condition(const std::string& id, const std::string& subject_id, Duration hold_time,
                          TimePoint now);
+  // The same for a condition that a later flood of the incident can bring back. Returns the
+  // notification's identifier, which is `key` for the first flood.
+  std::optional<std::string> observe_flood_condition(const std::string& key,
+                                                     const std::string& incident_id,
+                                                     Duration hold_time, TimePoint now);
   void check_incident(const IncidentView& incident, TimePoint now, std::vector<Json>& output);
   void check_close(const IncidentView& incident, TimePoint now, std::vector<Json>& output);
   void check_entries(const IncidentView& incident, TimePoint now, std::vector<Json>& output);
@@ -55,6 +66,7 @@ class NotificationTracker {
   void check_lease(const wire::LeaseStatus& lease, TimePoint now, std::vector<Json>& output);
 
   WallTime start_time_;
+  FloodCounter count_floods_;
   std::map<std::string, Condition> conditions_;
   std::set<std::string> reported_closed_ids_;
 };

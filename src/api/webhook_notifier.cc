@@ -9,10 +9,28 @@ constexpr Duration kNotificationPollInterval = 1s;
 // All open incidents may close themselves at once.
 constexpr size_t kMaxNotifiedCloseCount = 2048;
 
+size_t count_floods(const IncidentService& service, const std::string& incident_id) {
+  size_t count = 0;
+  for (const IncidentRecord* primary : service.get_catalog().get_open_primaries()) {
+    if (primary->id != incident_id) continue;
+    const IncidentView view = service.build_view(*primary, true);
+    for (const auto& [destination, timeline] : view.timelines) {
+      count = std::max<size_t>(count, std::ranges::count(timeline.transitions(),
+                                                         TimelineTransition::STATE_FLOOD_DETECTED,
+                                                         &TimelineTransition::state));
+    }
+  }
+  return count;
+}
+
 }  // namespace
 
 WebhookNotifier::WebhookNotifier(Manager& manager, std::unique_ptr<WebhookSender> sender)
-    : manager_(manager), sender_(std::move(sender)), tracker_(manager.get_loop().wall_now()) {
+    : manager_(manager),
+      sender_(std::move(sender)),
+      tracker_(manager.get_loop().wall_now(), [&manager](const std::string& incident_id) {
+        return count_floods(manager.get_incidents(), incident_id);
+      }) {
   send_notifications();
 }
 

@@ -18,7 +18,8 @@ class NotificationTrackerTest : public testing::Test {
   }
 
   const WallTime start_time_{100s};
-  NotificationTracker tracker_{start_time_};
+  size_t flood_count_ = 1;
+  NotificationTracker tracker_{start_time_, [this](const std::string&) { return flood_count_; }};
   std::vector<IncidentView> incidents_;
   std::vector<wire::LeaseStatus> leases_;
   TimePoint now_;
@@ -107,6 +108,36 @@ TEST_F(NotificationTrackerTest, ReportsProposalWithItsCommandAndALastingOverload
   EXPECT_THAT(json.value("text", ""), testing::EndsWith("bifrost limit order i 0 edge"));
   for (int index = 0; index < 6; ++index) EXPECT_THAT(poll_ids(), testing::IsEmpty());
   EXPECT_THAT(poll_ids(), testing::ElementsAre("victim_overloaded/i/operator_choice"));
+}
+
+TEST_F(NotificationTrackerTest, ReportsProposalsForAnotherVectorOrALaterFloodOnTheSameLink) {
+  incidents_ = {{.id = "i"}};
+  poll_ids();
+  poll_ids();
+  wire::IncidentFindings& findings = incidents_[0].findings;
+  findings.add_ingress()->set_link("edge");
+  const auto poll_proposals = [&](std::initializer_list<Vector> vectors) {
+    findings.clear_proposals();
+    for (const Vector vector : vectors) {
+      wire::Limit& limit = *findings.add_proposals()->mutable_limit();
+      limit.set_link("edge");
+      *limit.mutable_filter() = to_wire(TrafficFilter{*parse_prefix("198.18.0.1"), vector});
+    }
+    std::vector<std::string> ids;
+    for (int index = 0; index < 5; ++index) std::ranges::copy(poll_ids(), std::back_inserter(ids));
+    return ids;
+  };
+  EXPECT_THAT(poll_proposals({wire::VECTOR_UDP}),
+              testing::ElementsAre("limit_proposed/i/0/edge/in/udp"));
+  flood_count_ = 2;  // A pulse, during which the proposal stays.
+  EXPECT_THAT(poll_proposals({wire::VECTOR_UDP}), testing::IsEmpty());
+  EXPECT_THAT(poll_proposals({wire::VECTOR_UDP, wire::VECTOR_ICMP}),
+              testing::ElementsAre("limit_proposed/i/0/edge/in/icmp@2"));
+  EXPECT_THAT(poll_proposals({}), testing::IsEmpty());
+  EXPECT_THAT(poll_proposals({wire::VECTOR_ICMP}), testing::IsEmpty());
+  flood_count_ = 3;
+  EXPECT_THAT(poll_proposals({wire::VECTOR_UDP}),
+              testing::ElementsAre("limit_proposed/i/0/edge/in/udp@3"));
 }
 
 TEST_F(NotificationTrackerTest, ReportsApprovalAndPlacementOncePerLiveLease) {
