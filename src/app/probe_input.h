@@ -25,6 +25,11 @@ class ProbeInput {
   void set_links(const std::map<LinkId, CarriedLink>& links);
   // Until this succeeds, drain() reports a gap.
   Result<> open_readers(const std::filesystem::path& data_directory);
+  // The name of the interface that the input reads, if the host does not have it.
+  std::optional<std::string> find_absent_interface() const;
+  // Set while the readers are to be opened as soon as their interface exists.
+  bool awaits_interface() const { return awaits_interface_; }
+  void set_awaits_interface(bool value) { awaits_interface_ = value; }
   // Destroying the result may take tens of milliseconds.
   std::vector<std::unique_ptr<CaptureInput>> take_readers();
   bool has_readers() const { return !readers_.empty(); }
@@ -53,6 +58,7 @@ class ProbeInput {
   std::vector<LinkSplitter> splitters_;  // One per reader. Used only with a split rule.
   std::map<LinkId, Recorders> recorders_;
   std::vector<std::unique_ptr<CaptureInput>> readers_;
+  bool awaits_interface_ = false;
   Timer descriptor_watch_;
   TimePoint drain_time_ = loop_.now();
   wire::ProbeStatus problems_;

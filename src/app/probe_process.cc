@@ -13,6 +13,7 @@ namespace bifrost {
 namespace {
 
 constexpr Duration kSnapshotSyncInterval = 5s;
+constexpr Duration kInterfacePollInterval = 500ms;
 
 }  // namespace
 
@@ -32,13 +33,19 @@ Result<std::unique_ptr<ProbeProcess>> ProbeProcess::start(AsioLoop& loop, Transp
   std::unique_ptr<ProbeProcess> process(new ProbeProcess(loop, transport, config));
   BIFROST_ASSIGN(const std::string boot_id, read_boot_id());
   BIFROST_ASSIGN(auto file_system, open_file_system(config.node.data_directory / "segments"));
+  BIFROST_ASSIGN(const auto segment_files, file_system->list_files());
   BIFROST_ASSIGN(process->segments_, SegmentStore::open(loop, std::move(file_system), boot_id));
-  BIFROST_TRY(process->reload_links(config));
+  BIFROST_TRY(process->apply_config(config, !segment_files.empty()));
+  process->poll_absent_interfaces();
   process->update_coverage_gauge();
   return process;
 }
 
 Result<> ProbeProcess::reload_links(const ProbeConfig& config) {
+  return apply_config(config, false);
+}
+
+Result<> ProbeProcess::apply_config(const ProbeConfig& config, bool accepts_absent_interfaces) {
   BIFROST_TRY(check_reloadable(config));
   const TimePoint start_time = loop_.now();
   for (const ProbeLinkConfig& link : config.links) {
@@ -54,7 +61,12 @@ Result<> ProbeProcess::reload_links(const ProbeConfig& config) {
   removed_readers.clear();  // A new input may listen on the same address.
   Result<> result;
   for (const auto& input : inputs_) {
-    if (input->has_readers()) continue;
+    if (input->has_readers() || input->awaits_interface()) continue;
+    if (const auto name = input->find_absent_interface(); name && accepts_absent_interfaces) {
+      spdlog::error("interface {} is absent; its links have a gap until it exists", *name);
+      input->set_awaits_interface(true);
+      continue;
+    }
     if (Result<> opened = input->open_readers(node_.data_directory); !opened) result = opened;
   }
   stop_threads();
@@ -68,6 +80,23 @@ Result<> ProbeProcess::reload_links(const ProbeConfig& config) {
     multiplexer_.start_link(id);
   }
   return result;
+}
+
+void ProbeProcess::poll_absent_interfaces() {
+  bool has_new_readers = false;
+  for (const auto& input : inputs_) {
+    if (!input->awaits_interface() || input->find_absent_interface()) continue;
+    const Result<> result = input->open_readers(node_.data_directory);
+    if (!result) spdlog::error("{}; reload the probe to try again", result.error().message);
+    input->set_awaits_interface(!result && input->find_absent_interface());
+    has_new_readers |= result.has_value();
+  }
+  if (has_new_readers) {
+    stop_threads();
+    start_threads();
+  }
+  if (std::ranges::any_of(inputs_, &ProbeInput::awaits_interface))
+    interface_timer_ = loop_.schedule(kInterfacePollInterval, [this] { poll_absent_interfaces(); });
 }
 
 Result<> ProbeProcess::check_reloadable(const ProbeConfig& config) const {

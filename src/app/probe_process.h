@@ -17,7 +17,8 @@ namespace bifrost {
 
 class ProbeProcess {
  public:
-  // Recovers the stored buckets and opens the inputs, which blocks.
+  // Recovers the stored buckets and opens the inputs, which blocks. An absent interface is an error
+  // at the first start, when it is likely misspelled, and later a gap until it exists.
   static Result<std::unique_ptr<ProbeProcess>> start(AsioLoop& loop, Transport& transport,
                                                      const ProbeConfig& config);
 
@@ -39,6 +40,8 @@ class ProbeProcess {
 
   ProbeProcess(AsioLoop& loop, Transport& transport, const ProbeConfig& config);
 
+  Result<> apply_config(const ProbeConfig& config, bool accepts_absent_interfaces);
+  void poll_absent_interfaces();
   Result<> check_reloadable(const ProbeConfig& config) const;
   Result<> add_link(const ProbeLinkConfig& config);
   Result<std::shared_ptr<FileSystem>> open_rate_file_system(const LinkId& link);
@@ -61,6 +64,7 @@ class ProbeProcess {
   std::vector<std::unique_ptr<ProbeInput>> inputs_;
   std::vector<std::jthread> threads_;
   Timer gauge_timer_;
+  Timer interface_timer_;
   Timer snapshot_sync_timer_;
 };
 

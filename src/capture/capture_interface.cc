@@ -27,10 +27,23 @@ Result<ifreq> query_interface(const FileDescriptor& socket, const std::string& i
   return make_system_error("query the interface", interface_name);
 }
 
+Result<> check_carrier(const FileDescriptor& socket, const std::string& interface_name,
+                       bool has_socket_error = false) {
+  BIFROST_ASSIGN(const ifreq flags, query_interface(socket, interface_name, SIOCGIFFLAGS));
+  if (!has_socket_error && (flags.ifr_flags & IFF_RUNNING) != 0) return {};
+  return make_error(ErrorCode::kUnavailable, "the interface is down");
+}
+
+FileDescriptor open_control_socket() {
+  return FileDescriptor(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+}
+
 }  // namespace
 
 Result<std::unique_ptr<CaptureInterface>> CaptureInterface::open(const std::string& name,
                                                                  bool is_promiscuous) {
+  // Closing a packet socket waits for an RCU grace period, which each retry would cost.
+  BIFROST_TRY(check_carrier(open_control_socket(), name));
   std::unique_ptr<CaptureInterface> interface(new CaptureInterface());
   interface->name_ = name;
   BIFROST_ASSIGN(interface->socket_, open_packet_socket(name));
@@ -73,15 +86,13 @@ Result<> CaptureInterface::check_interface() {
   int error = 0;
   socklen_t size = sizeof(error);
   getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
-  BIFROST_ASSIGN(const ifreq flags, query_interface(socket_, name_, SIOCGIFFLAGS));
-  if (error != 0 || (flags.ifr_flags & IFF_RUNNING) == 0)
-    return make_error(ErrorCode::kUnavailable, "the interface is down");
+  BIFROST_TRY(check_carrier(socket_, name_, error != 0));
   return check_ ? check_() : Result<>();
 }
 
 size_t count_receive_queues(const std::string& interface_name) {
   constexpr std::string_view kLowerPrefix = "lower_";
-  const FileDescriptor control(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const FileDescriptor control = open_control_socket();
   ethtool_channels channels{.cmd = ETHTOOL_GCHANNELS};
   if (query_interface(control, interface_name, SIOCETHTOOL, &channels))
     return std::max<size_t>(channels.rx_count + channels.combined_count, 1);

@@ -181,6 +181,26 @@ def test_lag_has_one_entry_and_one_rule_and_survives_a_failed_probe(network):
     assert network.get_entries()["west"]["offered_pps"] == pytest.approx(FLOOD_PPS, rel=0.25)
 
 
+def test_probe_restarts_without_its_interface_and_opens_it_when_it_returns(network):
+    def is_new_packet_seen():
+        capture = network.mirror_packets([1], "pop")
+        return list_matched_links(network.trace_packets(capture)) == [{"east"}]
+
+    network.add_probes("pop")
+    network.write_links(VLANS)
+    network.start_alliance(learning_duration_s=0)
+    wait_until(is_new_packet_seen, 30, "a recorded packet")
+    wait_until(lambda: list(network.directory.glob("b/data/pop/segments/*")), 30, "a segment")
+    network.kill_daemon("b/probe-pop")
+    wait_until(lambda: not network.get_links()["east"]["connected"])
+    network.nodes["b"].run("ip link delete dev pop")
+    network.start_daemon("b/probe-pop")
+    wait_until(lambda: network.get_links()["east"]["connected"], 20, "the restarted probe")
+    assert "pop is absent" in (network.directory / "b/probe-pop.log").read_text()
+    network.nodes["b"].add_veth("to-pop", network.nodes["b"], "pop")
+    wait_until(is_new_packet_seen, 30, "a packet on the new interface")
+
+
 @pytest.mark.each_policy
 def test_reload_during_a_flood_adds_and_removes_links_without_touching_the_others(network):
     network.add_probes("pop")

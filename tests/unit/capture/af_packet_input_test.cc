@@ -2,12 +2,14 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <linux/capability.h>
 #include <linux/if_packet.h>
 #include <linux/if_tun.h>
 #include <net/if.h>
 #include <net/if_arp.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/syscall.h>
 
 #include <thread>
 
@@ -229,6 +231,18 @@ TEST_F(AfPacketInputTest, NamesAMissingInterface) {
   const std::array<PacketSink*, 1> sinks = {&sink_};
   EXPECT_EQ(create_af_packet_inputs({{}, "eth9"}, clock_, sinks).error().message,
             "cannot query the interface eth9: No such device");
+}
+
+// Closing a packet socket blocks the event loop for an RCU grace period.
+TEST_F(AfPacketInputTest, OpensNoPacketSocketForAnInterfaceThatIsDown) {
+  run_command("ip link set dev probe down");
+  std::jthread([] {
+    // Without capabilities, this thread's attempt to open one would be another error.
+    __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+    std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
+    ASSERT_EQ(syscall(SYS_capset, &header, capabilities.data()), 0);
+    EXPECT_EQ(CaptureInterface::open("probe", false).error().message, "the interface is down");
+  }).join();
 }
 
 TEST_F(AfPacketInputTest, IgnoresTheRecordOfAnOffloadThatTheKernelCannotDescribe) {
