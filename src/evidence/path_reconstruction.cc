@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "evidence/ixp_crossings.h"
+#include "evidence/lost_samples.h"
 #include "evidence/path_gaps.h"
 #include "evidence/repeat_index.h"
 #include "evidence/routing_loops.h"
@@ -19,6 +20,11 @@ constexpr double kMaxSamplesPerRepeat = 4;
 
 // The value is the member behind a boundary or an adjacent link.
 using SampleEntries = std::map<EntryKey, Asn>;
+
+struct GroupEntries {
+  SampleEntries entries;
+  bool is_repeated = false;
+};
 
 // A match that no further upstream match explains.
 struct PathStart {
@@ -90,7 +96,6 @@ class SamplePath {
     if (starts_.size() == 1 && starts_[0].kind == EntryKind::kBoundary &&
         graph_.has_only_lossy_entries(starts_[0].upstream_asn)) {
       lossy_asn_ = starts_[0].upstream_asn;
-      return {};
     }
     std::erase_if(starts_, [&](const PathStart& start) {
       return start.kind != EntryKind::kBoundary &&
@@ -114,7 +119,8 @@ class SamplePath {
     return entries;
   }
 
-  // After find_entries(): the member whose probes have lost the sample at its entry, if any.
+  // After find_entries(): the member whose probes have lost the sample at its entry, if any. The
+  // entries then apply only if that member's matches do not represent the sample.
   std::optional<Asn> get_lossy_asn() const { return lossy_asn_; }
 
   // One packet has a second start or departure only after it has left the alliance.
@@ -383,25 +389,6 @@ bool may_be_copies(const std::vector<uint32_t>& samples, const LinkMatches& matc
          });
 }
 
-// Divides `lost_count` samples among the entries of `asn`, by what each is expected to have lost.
-void distribute_lost_samples(const RoundResult& round, Asn asn, size_t lost_count,
-                             std::map<EntryKey, Attribution>& attributions) {
-  std::vector<std::pair<Attribution*, double>> losses_per_match;
-  double expected_count = 0;
-  for (auto& [key, attribution] : attributions) {
-    if (key.link.asn != asn || key.kind != EntryKind::kIngress ||
-        key.link.direction != wire::DIRECTION_IN)
-      continue;
-    const double fraction = round.find_link(key.link)->partial_loss_fraction;
-    losses_per_match.emplace_back(&attribution, fraction / (1 - fraction));
-    expected_count +=
-        losses_per_match.back().second * static_cast<double>(attribution.samples.size());
-  }
-  if (expected_count == 0) return;
-  for (const auto& [attribution, loss_per_match] : losses_per_match)
-    attribution->weight_factor += loss_per_match * static_cast<double>(lost_count) / expected_count;
-}
-
 }  // namespace
 
 RoundPaths attribute_samples(const RoundResult& round) {
@@ -429,7 +416,17 @@ RoundPaths attribute_samples(const RoundResult& round) {
   std::vector<bool> has_several_paths(groups.size());
   IxpPeers ixp_peers;
   std::vector<bool> has_looped(groups.size());
-  std::map<Asn, size_t> lost_counts;
+  const auto add_samples = [&](std::span<const uint32_t> samples, const GroupEntries& group) {
+    for (const auto& [key, upstream_asn] : group.entries) {
+      Attribution& attribution = attributions[key];
+      if (samples.size() > attribution.samples.size()) attribution.upstream_asn = upstream_asn;
+      attribution.samples.insert(attribution.samples.end(), samples.begin(), samples.end());
+      if (group.is_repeated)
+        std::ranges::copy(samples, std::back_inserter(attribution.repeated_samples));
+    }
+  };
+  std::map<Asn, std::vector<uint32_t>> lost_samples;
+  std::map<size_t, GroupEntries> lost_groups;
   for (const auto& [group, samples] : samples_by_group) {
     const uint32_t sample = samples[0];
     resolve_ixp_crossings(round, sample, *matches[sample]);
@@ -448,16 +445,19 @@ RoundPaths attribute_samples(const RoundResult& round) {
     if (path.has_several_paths()) {
       for (const uint32_t index : samples) has_several_paths[index] = true;
     }
-    for (const auto& [key, upstream_asn] : path.find_entries()) {
-      Attribution& attribution = attributions[key];
-      if (samples.size() > attribution.samples.size()) attribution.upstream_asn = upstream_asn;
-      attribution.samples.insert(attribution.samples.end(), samples.begin(), samples.end());
-      if (is_repeated) std::ranges::copy(samples, std::back_inserter(attribution.repeated_samples));
+    GroupEntries entries{path.find_entries(), is_repeated};
+    if (const std::optional<Asn> asn = path.get_lossy_asn()) {
+      std::ranges::copy(samples, std::back_inserter(lost_samples[*asn]));
+      lost_groups[group] = std::move(entries);
+    } else {
+      add_samples(samples, entries);
     }
-    if (const std::optional<Asn> asn = path.get_lossy_asn()) lost_counts[*asn] += samples.size();
   }
-  for (const auto& [asn, count] : lost_counts)
-    distribute_lost_samples(round, asn, count, attributions);
+  for (auto& [asn, samples] : lost_samples) {
+    for (const uint32_t sample :
+         distribute_lost_samples(round, asn, std::move(samples), attributions))
+      add_samples({&sample, 1}, lost_groups.at(groups[sample]));
+  }
   for (auto& [key, attribution] : attributions) {
     std::ranges::sort(attribution.samples);
     std::ranges::sort(attribution.repeated_samples);

@@ -63,6 +63,10 @@ struct LinkObservation {
   double get_offered_pps() const { return rates.empty() ? 0 : rates.front().offered_pps(); }
   double get_peak_pps() const { return rates.empty() ? 0 : rates.front().peak_pps(); }
   double get_mean_ttl() const { return rates.empty() ? 0 : rates.front().mean_ttl(); }
+  // True if the link is a LAG that is unobserved in whole flows, and not in random packets.
+  bool has_missing_probe() const {
+    return !rates.empty() && rates.front().missing_probe_count() > 0;
+  }
   bool is_edge() const { return kind != wire::LINK_KIND_MEMBER; }
   // True if the link may also carry packets that entered the alliance elsewhere.
   bool has_transit() const {

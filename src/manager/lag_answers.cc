@@ -114,6 +114,7 @@ wire::RateReport merge_rate_reports(std::span<const wire::RateReport* const> rep
   merged.set_offered_pps(sum(&RateReport::offered_pps));
   merged.set_offered_bps(sum(&RateReport::offered_bps));
   merged.set_observed_packet_count(std::llround(sum(&RateReport::observed_packet_count) / scale));
+  merged.set_missing_probe_count(std::lround((scale - 1) * double(reports.size())));
   merged.set_is_exact(holds_for_all(&RateReport::is_exact));
   merged.set_peak_pps(sum(&RateReport::peak_pps));
   merged.set_peak_age_ms(std::ranges::max(reports, {}, &RateReport::peak_pps)->peak_age_ms());
@@ -195,6 +196,7 @@ Result<wire::EvidenceResponse> merge_responses(const wire::EvidenceRequest& requ
     }
   }
   merged.set_match_count(std::min<uint64_t>(match_count, std::ranges::count(is_counted, true)));
+  if (merged.match_count() == 0 && !lag.errors.empty()) return tl::unexpected(lag.errors.front());
   return merged;
 }
 

@@ -16,7 +16,8 @@ struct LagResponses {
   std::vector<Response> responses;  // Not empty.
   std::vector<Error> errors;        // One for each other probe.
 
-  // A LAG spreads its flows evenly, so the probes that responded stand for the others.
+  // The probes that responded stand for the others, which is right only for traffic of many flows.
+  // RateReport.missing_probe_count marks such an estimate.
   double get_scale() const { return double(responses.size() + errors.size()) / responses.size(); }
 };
 
@@ -31,7 +32,8 @@ wire::RateReport merge_rate_reports(std::span<const wire::RateReport* const> rep
 // probes count. Requires request.reports_idle_directions().
 Result<wire::LookupResponse> merge_responses(const wire::LookupRequest& request,
                                              const LagResponses<wire::LookupResponse>& lag);
-// A sample that matches at several probes counts as often as it was sampled.
+// A sample that matches at several probes counts as often as it was sampled. Without a match,
+// which includes a poll of the peers' rates, it fails unless every probe has responded.
 Result<wire::EvidenceResponse> merge_responses(const wire::EvidenceRequest& request,
                                                const LagResponses<wire::EvidenceResponse>& lag);
 // Fails unless every probe has responded.

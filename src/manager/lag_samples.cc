@@ -264,8 +264,11 @@ Result<wire::SampleResponse> merge_responses(const wire::SampleRequest& request,
                                              const LagResponses<wire::SampleResponse>& lag) {
   const SampleResponses responses = lag.responses;
   if (request.has_flow_lookup() || request.has_awaited_acks()) {
-    if (!lag.errors.empty()) return tl::unexpected(lag.errors.front());
-    return request.has_flow_lookup() ? merge_flow_matches(responses) : merge_found_acks(responses);
+    BIFROST_ASSIGN(wire::SampleResponse merged, request.has_flow_lookup()
+                                                    ? merge_flow_matches(responses)
+                                                    : merge_found_acks(responses));
+    merged.mutable_rates()->set_missing_probe_count(lag.errors.size());
+    return merged;
   }
   const double scale = lag.get_scale();
   wire::SampleResponse merged;

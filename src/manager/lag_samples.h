@@ -6,8 +6,8 @@
 namespace bifrost {
 
 // The result is a uniform sample of the whole link, up to the earliest reference time. The
-// references of `lag` are on the local clock. A search for ACKs or flows fails unless every probe
-// has responded, because its caller draws conclusions from their absence.
+// references of `lag` are on the local clock. `rates` has the number of probes that did not
+// respond, also after a search for ACKs or flows.
 Result<wire::SampleResponse> merge_responses(const wire::SampleRequest& request,
                                              const LagResponses<wire::SampleResponse>& lag);
 

@@ -47,7 +47,9 @@ QueryCrossings find_query_crossings(const EvidenceWindow& window, const Directed
       expected_false_matches +=
           observation.expected_false_matches * query_count / double(origins.size());
       const double lost_fraction =
-          observation.partial_loss_fraction > 0 ? observation.partial_loss_fraction : 1;
+          observation.partial_loss_fraction > 0 && !observation.has_missing_probe()
+              ? observation.partial_loss_fraction
+              : 1;
       unknown_count +=
           lost_fraction * double(std::ranges::count_if(observation.unknown_samples, is_own_query));
     }

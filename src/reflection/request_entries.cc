@@ -151,10 +151,13 @@ void RequestEntries::record_counts(const EntryContext& context) {
     }
     // The first report of a watch has no rate yet.
     if (!is_counted || (rates != nullptr && !rates->is_exact())) continue;
-    entry.count_time = outcome.query_time;
-    entry.offered_pps = rates ? rates->offered_pps() : 0;
-    entry.peak_pps = std::max(entry.peak_pps, entry.offered_pps);
+    const double pps = rates ? rates->offered_pps() : 0;
+    entry.peak_pps = std::max(entry.peak_pps, pps);
     const double min_pps = std::max(kMinRequestPps, kMinPeakFraction * entry.peak_pps);
+    // The requests may take the members of a LAG whose probes are missing.
+    if (pps < min_pps && link != nullptr && link->has_missing_probe()) continue;
+    entry.count_time = outcome.query_time;
+    entry.offered_pps = pps;
     if (entry.offered_pps >= min_pps) {
       entry.flood_time = std::max(entry.flood_time, outcome.query_time);
     } else if (rates != nullptr && rates->peak_pps() >= min_pps) {

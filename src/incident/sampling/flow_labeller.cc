@@ -228,7 +228,9 @@ void FlowLabeller::label_samples(WeightedSamples samples, const Prefix& destinat
 
 void FlowLabeller::add_response(const LinkId& link, const Result<wire::SampleResponse>& response,
                                 Lookup& lookup) const {
-  if (!response) {
+  const auto missing = missing_probe_counts_.find(link);
+  if (!response || response->rates().missing_probe_count() >
+                       (missing == missing_probe_counts_.end() ? 0 : missing->second)) {
     lookup.has_failed = true;
     return;
   }

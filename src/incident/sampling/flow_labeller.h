@@ -44,6 +44,10 @@ class FlowLabeller {
   // `reports` has each probe that answered a sample request, and `victim_links` the links that
   // deliver the victim's traffic.
   void set_reports(Reports reports, std::set<LinkId> victim_links);
+  // `count` probes of the LAG `link` supplied no samples, so a lookup does not need them.
+  void set_missing_probe_count(const LinkId& link, uint32_t count) {
+    missing_probe_counts_[link] = count;
+  }
   AnswerRates sum_answer_rates() const;
 
   // `on_done` runs once, and during this call if no probe has a flow of `destination`.
@@ -62,6 +66,7 @@ class FlowLabeller {
   ProbeClient& probes_;
   Reports reports_;
   std::set<LinkId> victim_links_;
+  std::map<LinkId, uint32_t> missing_probe_counts_;
   bool are_errors_proven_ = false;  // Nearly all ICMP errors of the latest samples with quotes.
   CallbackGuard guard_;
 };

@@ -45,6 +45,28 @@ std::map<TrafficFilter, LinkCount> decode_counts(std::span<const TrafficFilter> 
   return counts;
 }
 
+double sum_rates(const wire::Limit& limit) {
+  return limit.rate_pps() + limit.classes().verified_pps() + limit.classes().retransmitted_pps();
+}
+
+// A flood of few flows may take only the members of a LAG whose probes are missing. The other
+// probes' counts can therefore show a flood, but not its absence.
+void remove_inconclusive_counts(const DirectedLink& link, const wire::EnforcementReport& report,
+                                std::map<TrafficFilter, LinkCount>& counts) {
+  std::erase_if(counts, [](const auto& element) { return element.second.offered_pps == 0; });
+  for (const wire::LeaseStatus& lease : report.leases()) {
+    const wire::Limit& limit = lease.limit();
+    if (limit.link() != link.id.value || limit.direction() != link.direction) continue;
+    const auto rule = from_wire(limit.filter());
+    if (!rule) continue;
+    std::erase_if(counts, [&](const auto& element) {
+      const auto& [filter, count] = element;
+      return intersects(filter, *rule) &&
+             count.offered_pps <= std::max(count.ceiling_pps.value_or(0), sum_rates(limit));
+    });
+  }
+}
+
 LinkObservation decode_flow_link(Asn asn, const wire::FlowLinkResult& result) {
   LinkObservation link{.link = {asn, LinkId{result.link()}}};
   link.rates.assign(result.rates().begin(), result.rates().end());
@@ -105,7 +127,11 @@ void LinkCounts::record_outcome(const RoundOutcome& outcome) {
           ceilings_pps_[link.link][{filter.destination, filter.vector}] = *count.ceiling_pps;
       }
     };
-    std::ranges::for_each(outcome.result->find_member(asn)->links, record_link);
+    for (const LinkObservation& link : outcome.result->find_member(asn)->links) {
+      record_link(link);
+      if (link.has_missing_probe())
+        remove_inconclusive_counts(link.link, report, member.links[link.link]);
+    }
     if (const auto results = outcome.flow_links.find(asn); results != outcome.flow_links.end()) {
       for (const wire::FlowLinkResult& result : results->second) {
         const LinkObservation link = decode_flow_link(asn, result);
@@ -179,8 +205,7 @@ LinkCounts::HidingRules LinkCounts::estimate_hidden_drops(Asn asn,
     const auto known = previous.find({link, *filter});
     HidingRule& rule = rules[{link, *filter}] =
         known == previous.end() ? HidingRule{.limit_time = member.time} : known->second;
-    const double total_pps =
-        limit.rate_pps() + limit.classes().verified_pps() + limit.classes().retransmitted_pps();
+    const double total_pps = sum_rates(limit);
     if (total_pps < std::exchange(rule.max_passed_pps, total_pps)) rule.limit_time = member.time;
     // The class for retransmissions is mostly idle, so drops that fit a count explain it better.
     const double measured_pps = lease.hidden_drops().rate_pps();

@@ -39,6 +39,10 @@ bool has_traffic(const wire::SampleResponse& response) {
   return response.rates().peak_pps() > 0 || response.offered_count() > 0;
 }
 
+bool has_missing_probe(const wire::SampleResponse& response) {
+  return response.rates().missing_probe_count() > 0;
+}
+
 // `indexes` has the index in `details` of each awaited ACK.
 void apply_ack_lookups(const auto& responses, std::span<const size_t> indexes,
                        std::span<SampleDetail> details) {
@@ -82,6 +86,17 @@ struct VictimMonitor::Survey {
     peak_pps += response->rates().peak_pps();
     packet_count += static_cast<double>(response->offered_count());
     responses.emplace(point, std::move(*response));
+  }
+
+  // Includes a LAG of which only some probes have answered.
+  bool has_failure() const {
+    return failure_count > 0 ||
+           std::ranges::any_of(responses | std::views::values, has_missing_probe);
+  }
+
+  bool observes_point(const SamplingPoint& point) const {
+    const auto response = responses.find(point);
+    return response != responses.end() && !has_missing_probe(response->second);
   }
 
   double sum_incomplete_pps() const {
@@ -131,7 +146,7 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
         const bool may_miss_flood = std::ranges::any_of(probes_.get_links(), [](const Link& link) {
           return link.is_scrubber() || link.is_sampled || (link.is_edge() && !link.probe);
         });
-        if (outbound.failure_count > 0) failure_time_ = loop_.now();
+        if (outbound.has_failure()) failure_time_ = loop_.now();
         // A probe's samples are far denser, and have handshakes.
         uses_flows_ = probes_.get_flow_source() != nullptr && !has_active_customer(outbound) &&
                       std::ranges::any_of(probes_.get_links(), &Link::is_sampled);
@@ -153,7 +168,7 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
                                                           .packet_count = outbound.packet_count});
         survey_points(get_points(wire::DIRECTION_IN), request_.max_sample_count,
                       [this, kept](const Survey& inbound) {
-                        has_inbound_surplus_ &= inbound.failure_count > 0 ||
+                        has_inbound_surplus_ &= inbound.has_failure() ||
                                                 has_surplus(inbound.offered_pps, kept->offered_pps);
                         is_inbound_turn_ ^= request_.max_sample_count > 0 && !request_.end_time;
                         if (!prefers_inbound(inbound, *kept)) return finish_measurement(*kept);
@@ -185,7 +200,7 @@ bool VictimMonitor::covers_history(const Survey& outbound) const {
 // A SYN proxy or a filter inside the member hides a flood from the outbound probes. The check
 // delays no measurement, because any of the member's probes may be frozen.
 void VictimMonitor::finish_outbound_measurement(const Survey& outbound) {
-  if (request_.checks_inbound && !has_inbound_surplus_ && outbound.failure_count == 0 &&
+  if (request_.checks_inbound && !has_inbound_surplus_ && !outbound.has_failure() &&
       loop_.now() >= next_inbound_check_time_) {
     next_inbound_check_time_ = loop_.now() + kInboundCheckInterval;
     // A probe's rate may be a time slice old, so a falling rate must not count as a surplus.
@@ -327,8 +342,10 @@ void VictimMonitor::send_requests(const std::vector<SamplingPoint>& points,
     }
     // A failed probe counts as none, so the other probes' flows stand in for its own.
     if (!result) flow_reports_[point.first].clear();
-    if (result && result->has_handshakes())
+    if (result && result->has_handshakes()) {
       flow_reports_[point.first].assign(result->flows().begin(), result->flows().end());
+      flow_labeller_.set_missing_probe_count(point.first, result->rates().missing_probe_count());
+    }
     survey->add_response(point, std::move(result));
     if (survey->responses.size() + survey->failure_count < survey->point_count) return;
     select_arrivals(*survey);
@@ -369,13 +386,13 @@ bool VictimMonitor::is_complete(const Survey& survey) const {
   if (samples_arrivals()) {
     return std::ranges::all_of(links, [&](const Link& link) {
       return link.is_scrubber() || is_covered_by_flows(link) ||
-             survey.responses.contains({link.id, wire::DIRECTION_IN});
+             survey.observes_point({link.id, wire::DIRECTION_IN});
     });
   }
   // Any edge link may carry only a detour, while the victim's own link has no working probe.
   bool has_unobserved_edge = false;
   for (const Link& link : links) {
-    const bool is_observed = survey.responses.contains({link.id, wire::DIRECTION_OUT});
+    const bool is_observed = survey.observes_point({link.id, wire::DIRECTION_OUT});
     if (link.kind == wire::LINK_KIND_CUSTOMER && link.probe && !is_observed) return false;
     has_unobserved_edge |= link.is_edge() && !is_observed;
   }
@@ -416,15 +433,16 @@ void VictimMonitor::combine_surveys(const Survey& survey, const Survey& answerin
   measurement.is_available = !survey.responses.empty();
   // A poll omits the links without traffic, which does not make them unobserved.
   is_complete_ = is_complete(survey) ||
-                 (is_poll && is_complete_ && survey.failure_count == 0 && !active_points_.empty());
+                 (is_poll && is_complete_ && !survey.has_failure() && !active_points_.empty());
   measurement.is_complete = is_complete_;
   if (measurement.profile) {
     measurement.profile->answers = flow_labeller_.sum_answer_rates();
-    measurement.profile->normal.has_all_probes =
-        failure_time_ == TimePoint::min() && survey.responses.size() >= survey.point_count;
+    measurement.profile->normal.has_all_probes = failure_time_ == TimePoint::min() &&
+                                                 !survey.has_failure() &&
+                                                 survey.responses.size() >= survey.point_count;
   }
   WeightedSamples& samples = measurement.samples;
-  samples.is_partial = survey.failure_count > 0 || (samples_arrivals() && has_unprobed_arrival());
+  samples.is_partial = survey.has_failure() || (samples_arrivals() && has_unprobed_arrival());
   if (samples_arrivals()) {
     samples.widen_errors({.error_after = kMaxForwardingDelay});
   }
@@ -434,8 +452,7 @@ void VictimMonitor::combine_surveys(const Survey& survey, const Survey& answerin
       return response->handshakes().answered_pps() == 0 &&
              1ms * response->handshakes().known_ms() >= duration;
     };
-    if (duration >= 1s && survey.failure_count == 0 &&
-        std::ranges::all_of(responses, is_unanswered)) {
+    if (duration >= 1s && !survey.has_failure() && std::ranges::all_of(responses, is_unanswered)) {
       samples.unanswered_duration = duration;
       samples.unanswered_end = end_time_ - kMinLaterHandshakeAge;
     }

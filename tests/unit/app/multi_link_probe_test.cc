@@ -201,6 +201,34 @@ TEST_F(MultiLinkProbeTest, RatesAddUpAndTheRemainingProbesStandForAFailedOne) {
   rates = look_up({})->rates();
   EXPECT_NEAR(rates.offered_pps(), 6000, 150);
   EXPECT_EQ(rates.lost_fraction(), 0.5);
+  EXPECT_EQ(rates.missing_probe_count(), 1);
+  EXPECT_EQ(request_samples(0, 10).rates().missing_probe_count(), 1);
+}
+
+TEST_F(MultiLinkProbeTest, RemainingProbesAnswerFlowAndAckLookups) {
+  const wire::SampleBatch samples = encode_sample_batch(make_packets(1), loop_.now(), 0s, 0s);
+  wire::SampleRequest flow_request;
+  *flow_request.mutable_flow_lookup()->mutable_samples() = samples;
+  wire::SampleRequest ack_request;
+  *ack_request.mutable_awaited_acks()->mutable_syns() = samples;
+  ack_request.mutable_awaited_acks()->add_ack_numbers(1);
+  network_.disconnect(manager_, probes_[1].node);
+  EXPECT_TRUE(call_link(&ProbePool::request_samples, ack_request));
+  const auto response = call_link(&ProbePool::request_samples, flow_request);
+  ASSERT_TRUE(response);
+  EXPECT_EQ(response->flow_matches_size(), 2);
+  EXPECT_EQ(response->rates().missing_probe_count(), 1);
+}
+
+TEST_F(MultiLinkProbeTest, EvidenceWithoutAMatchIsUnavailableWhileAProbeIsDown) {
+  const std::vector<Sample> samples = record_packets(0, make_packets(5));
+  auto request = make_request<wire::EvidenceRequest>(record_packets(1, make_packets(5)));
+  *request.mutable_filter() = to_wire(filter_);
+  network_.disconnect(manager_, probes_[1].node);
+  EXPECT_EQ(request_evidence(samples).match_count(), 5);
+  EXPECT_FALSE(call_link(&ProbePool::request_evidence, request));
+  request.clear_samples();  // A poll of an IXP port's peers.
+  EXPECT_FALSE(call_link(&ProbePool::request_evidence, request));
 }
 
 TEST_F(MultiLinkProbeTest, SamplesAreUniformOverTheProbes) {

@@ -378,6 +378,78 @@ TEST(LossyEntryTest, MatchesRepresentTheSamplesThatTheProbeLost) {
   EXPECT_EQ(attribute_round(0.7, true), with_boundary);
 }
 
+// One of the two probes of the LAG "lag" is down. Every sample leaves on the link "victim".
+class MissingLagProbeTest : public testing::Test {
+ protected:
+  using Counts = std::map<std::string, double>;
+
+  void add_samples(size_t count, Vector vector, bool has_one_source, bool is_matched) {
+    for (size_t index = 0; index < count; ++index) {
+      const auto number = static_cast<uint32_t>(samples_.samples.size());
+      PacketSpec spec{.identification = number, .tcp_sequence = number};
+      const uint32_t host = has_one_source ? 0 : number + 1;
+      spec.source = parse_prefix(fmt::format("100.64.{}.{}", host / 256, host % 256))->address;
+      apply_vector(vector, spec);
+      samples_.add_sample({build_digest_input(spec)});
+      (is_matched ? matched_samples_ : unknown_samples_).push_back(number);
+    }
+  }
+
+  void add_clients(size_t count) {
+    add_samples(count * 55 / 100, wire::VECTOR_TCP_SYN, false, false);
+    add_samples(count * 45 / 100, wire::VECTOR_TCP_SYN, false, true);
+  }
+
+  Counts count_attributed_samples() const {
+    wire::QueryAnswer answer;
+    wire::DirectionResult& lag = add_edge_link(answer, "lag");
+    add_matches(lag, 1, matched_samples_);
+    *lag.mutable_unknown() = encode_index_set(unknown_samples_);
+    lag.add_gaps()->set_lost_fraction(0.5);
+    lag.mutable_rates()->set_lost_fraction(0.5);
+    lag.mutable_rates()->set_missing_probe_count(1);
+    wire::DirectionResult& exit = add_edge_link(answer, "victim");
+    exit.set_direction(wire::DIRECTION_OUT);
+    add_matches(exit, 1, make_range(0, samples_.samples.size()));
+    RoundResult round(Asn{1}, samples_);
+    round.add_answer(round.get_origin(), answer);
+    Counts counts;
+    for (const auto& [key, attribution] : attribute_samples(round).attributions) {
+      EXPECT_EQ(key.kind == EntryKind::kBoundary, key.link.id.value == "victim");
+      counts[key.link.id.value] =
+          std::round(attribution.weight_factor * double(attribution.samples.size()));
+    }
+    return counts;
+  }
+
+ private:
+  WeightedSamples samples_{.duration = 1s};
+  std::vector<uint32_t> matched_samples_;
+  std::vector<uint32_t> unknown_samples_;
+};
+
+TEST_F(MissingLagProbeTest, MatchesRepresentTrafficOfManyFlows) {
+  add_clients(1000);
+  EXPECT_EQ(count_attributed_samples(), (Counts{{"lag", 1000}}));
+}
+
+TEST_F(MissingLagProbeTest, UnmatchedFloodIsABoundary) {
+  add_samples(500, wire::VECTOR_UDP, true, false);
+  EXPECT_EQ(count_attributed_samples(), (Counts{{"victim", 500}}));
+}
+
+TEST_F(MissingLagProbeTest, ClientsDoNotRepresentAnotherVector) {
+  add_clients(1000);
+  add_samples(50, wire::VECTOR_UDP, false, false);
+  EXPECT_EQ(count_attributed_samples(), (Counts{{"lag", 1000}, {"victim", 50}}));
+}
+
+TEST_F(MissingLagProbeTest, ClientsDoNotRepresentOneLargeSourceOfTheirVector) {
+  add_clients(1000);
+  add_samples(50, wire::VECTOR_TCP_SYN, true, false);
+  EXPECT_EQ(count_attributed_samples(), (Counts{{"lag", 1000}, {"victim", 50}}));
+}
+
 TEST_F(PathReconstructionTest, ScrubberIsNoEntryForRequestersOfEitherRevision) {
   for (const bool omits_exact_kinds : {false, true}) {
     omits_exact_kinds_ = omits_exact_kinds;

@@ -9,6 +9,10 @@ class LinkCountsTest : public testing::Test {
  protected:
   // Returns the count after an answer at `time` with this probe rate and drop counter.
   double record_answer(Duration time, double probe_pps, uint64_t dropped_count) {
+    return record_rates(time, probe_pps, dropped_count).value().offered_pps;
+  }
+
+  std::optional<LinkCount> record_rates(Duration time, double probe_pps, uint64_t dropped_count) {
     wire::QueryAnswer answer;
     wire::LinkResult& link = *answer.add_links();
     link.set_link(link_.id.value);
@@ -16,6 +20,8 @@ class LinkCountsTest : public testing::Test {
     rates.set_offered_pps(probe_pps);
     rates.set_peak_pps(probe_pps);
     rates.set_counted_ms(60'000);
+    rates.set_missing_probe_count(missing_probe_count_);
+    if (ceiling_pps_) rates.set_ceiling_pps(*ceiling_pps_);
     RoundOutcome outcome{.query_time = TimePoint(time),
                          .filters = std::make_shared<std::vector<TrafficFilter>>(1, filter_),
                          .result = std::make_shared<RoundResult>(Asn{1}, WeightedSamples())};
@@ -23,9 +29,10 @@ class LinkCountsTest : public testing::Test {
     wire::LeaseStatus& lease = *outcome.reports[link_.asn].add_leases();
     lease.mutable_limit()->set_link(link_.id.value);
     *lease.mutable_limit()->mutable_filter() = to_wire(filter_);
+    lease.mutable_limit()->set_rate_pps(rule_rate_pps_);
     lease.set_dropped_packet_count(dropped_count);
     counts_.record_outcome(outcome);
-    return counts_.find_count(link_, filter_, outcome.query_time).value().offered_pps;
+    return counts_.find_count(link_, filter_, outcome.query_time);
   }
 
   // Returns the count after an answer without links, to a query for one sample of `sample_time`.
@@ -44,7 +51,24 @@ class LinkCountsTest : public testing::Test {
   const DirectedLink link_{Asn{2}, LinkId{"edge"}, wire::DIRECTION_IN};
   const TrafficFilter filter_{*parse_prefix("198.18.0.1"), wire::VECTOR_TCP_SYN};
   LinkCounts counts_;
+  uint32_t missing_probe_count_ = 0;
+  std::optional<double> ceiling_pps_;
+  double rule_rate_pps_ = 0;
 };
+
+TEST_F(LinkCountsTest, LagWithAMissingProbeShowsAFloodButNotItsEnd) {
+  missing_probe_count_ = 1;
+  rule_rate_pps_ = 500;
+  ceiling_pps_ = 100;
+  EXPECT_EQ(record_answer(0s, 3000, 0), 3000);
+  EXPECT_FALSE(record_rates(1s, 0, 0));
+  EXPECT_FALSE(record_rates(2s, 400, 0));
+  ceiling_pps_ = 1000;
+  EXPECT_FALSE(record_rates(3s, 900, 0));
+  EXPECT_EQ(counts_.find_ceiling(link_, filter_), 1000);
+  missing_probe_count_ = 0;
+  EXPECT_EQ(record_answer(4s, 0, 0), 0);
+}
 
 TEST_F(LinkCountsTest, AddsDropsThatTheProbeDoesNotSee) {
   EXPECT_EQ(record_answer(0s, 100, 0), 100);

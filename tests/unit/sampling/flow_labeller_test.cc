@@ -26,6 +26,7 @@ class FlowLabellerTest : public testing::Test, public ProbeClient {
     const FlowMatch match{.role = role, .is_forgotten = full_links_.contains(link.value)};
     *response.add_flow_matches() = encode_flow_matches(
         direction, std::vector(request.flow_lookup().samples().ages_ms_size(), match));
+    response.mutable_rates()->set_missing_probe_count(missing_probe_count_);
     on_done(response);
   }
 
@@ -61,6 +62,7 @@ class FlowLabellerTest : public testing::Test, public ProbeClient {
   std::map<std::string, std::pair<Direction, wire::FlowRole>> roles_;
   std::set<std::string> full_links_;
   size_t request_count_ = 0;
+  uint32_t missing_probe_count_ = 0;
   WeightedSamples samples_{.has_quotes = true};
   FlowLabeller labeller_{*this};
 };
@@ -106,6 +108,16 @@ TEST_F(FlowLabellerTest, FailedLookupLeavesOnlyTheSyns) {
     EXPECT_TRUE(matches_vector(samples.samples[0].input, wire::VECTOR_TCP_SYN));
   });
   EXPECT_TRUE(is_partial);
+}
+
+TEST_F(FlowLabellerTest, LookupOnALagNeedsOnlyTheProbesThatSuppliedSamples) {
+  add_sample(wire::VECTOR_TCP_ACK);
+  roles_["victim"] = {wire::DIRECTION_IN, wire::FLOW_ROLE_NONE};
+  report_flows({"victim"});
+  missing_probe_count_ = 1;
+  EXPECT_THAT(get_labels(), testing::IsEmpty());
+  labeller_.set_missing_probe_count({"victim"}, 1);
+  EXPECT_THAT(get_labels(), ElementsAre(FlowLabel::kUnknown));
 }
 
 TEST_F(FlowLabellerTest, SamplesWhoseProofTheVictimsLinkMayHaveLostAreNotUsed) {

@@ -79,6 +79,17 @@ TEST_F(VictimMonitorTest, PollOfActiveLinksStaysCompleteUntilTheirProbeFails) {
   EXPECT_FALSE(is_measurement_complete(0));
 }
 
+TEST_F(VictimMonitorTest, LagWithAMissingProbeMakesTheMeasurementIncomplete) {
+  EXPECT_TRUE(is_measurement_complete(100));
+  edit_response_ = [](const LinkId& link, const wire::SampleRequest& /*request*/,
+                      wire::SampleResponse& response) {
+    response.mutable_rates()->set_missing_probe_count(link.value == "victim" ? 1 : 0);
+  };
+  EXPECT_FALSE(is_measurement_complete(0));
+  EXPECT_FALSE(is_measurement_complete(100));
+  EXPECT_TRUE(measure_samples().samples.is_partial);
+}
+
 TEST_F(VictimMonitorTest, HandshakeIsUnknownIfAnotherLinkMayHaveMissedItsAck) {
   edit_response_ = [&](const LinkId& link, const wire::SampleRequest& request,
                        wire::SampleResponse& response) {
