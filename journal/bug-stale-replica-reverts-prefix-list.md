@@ -10,6 +10,6 @@ the replies did not depend on the publication.
 
 **Fix:** Only a quorum advances a publication's time; [prefix-list-versions](prefix-list-versions.md) has the design. The two requests get 409 and 413, and a failed publication is an error in the reply.
 
-**Cost:** A change takes one more quorum read and write before it is published. A replica that has just lost its quorum publishes after their timeout of 2 s, or 10 s with a stalled disk.
+**Cost:** A change takes one more quorum read and write before it is published. On loopback, the median reply of three alternating runs took 128 to 257 ms instead of 105 to 109, and the slowest 272 instead of 268. A replica that has just lost its quorum publishes after their timeout of 2 s, or 10 s with a stalled disk.
 
 **Test:** `ApiPrefixListTest`, from `ReconnectedReplicaNeverRevertsConfirmedChanges` on.

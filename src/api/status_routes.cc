@@ -144,12 +144,16 @@ bool are_all_connected(const Json& status) {
   return true;
 }
 
-// Returns the reasons for which this replica acknowledges no change.
+// Returns the reasons for which this replica acknowledges no change, or cannot act for its member.
 std::vector<std::string> list_errors(Manager& manager) {
   std::vector<std::string> errors;
   const NodeId& node = manager.get_transport().get_local_node();
   if (const Result<> result = manager.get_roster()->check_membership(node); !result) {
     errors.push_back(result.error().message);
+  }
+  if (const auto service = manager.get_publications()) {
+    if (const Result<> result = (*service)->get_environment().loader.check_signing_key(); !result)
+      errors.push_back(result.error().message);
   }
   const std::optional<Error>& log_error = manager.get_log().get_write_error();
   if (const auto& error = log_error ? log_error : manager.get_registers().get_write_error()) {

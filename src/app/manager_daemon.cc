@@ -129,6 +129,7 @@ Result<> run_manager(const std::filesystem::path& config_path) {
   runtime->add_health_check([&]() -> Result<> {
     if (const auto& error = manager.get_registers().get_write_error())
       return tl::unexpected(*error);
+    BIFROST_TRY(roster_loader->check_signing_key());
     return check_history(manager.get_log());
   });
   runtime->add_reload_handler([&] {

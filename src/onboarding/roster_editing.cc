@@ -90,6 +90,19 @@ void add_connectivity_warnings(const Roster& roster, std::vector<std::string>& w
   }
 }
 
+// Returns the configurations of the managers that may run on this host. A replica's own host has
+// its file under the name of manager 0, which the member may no longer list.
+std::vector<TomlTable> read_manager_configs(const path& directory, const Member& member) {
+  std::set<std::string> file_names = {get_manager_config_file("0")};
+  for (const ManagerAddress& manager : member.managers)
+    file_names.insert(get_manager_config_file(manager.name));
+  std::vector<TomlTable> configs;
+  for (const std::string& file_name : file_names) {
+    if (auto root = read_toml_file(directory / file_name)) configs.push_back(std::move(*root));
+  }
+  return configs;
+}
+
 }  // namespace
 
 Result<FileChanges> generate_alliance_key(const path& key_file) {
@@ -178,22 +191,18 @@ Result<FileChanges> install_roster(const path& directory, const path& roster_fil
     BIFROST_TRY(check_succession(*membership.roster, roster_file, installed->roster.get_version(),
                                  hash_roster(installed->roster)));
   }
-  for (const ManagerAddress& manager : member.managers) {
-    // A manager on another host has no file here.
-    if (const auto root = read_toml_file(directory / get_manager_config_file(manager.name))) {
-      const path data_directory = root->get_path("data_directory");
-      // The caller may lack the permission to read the manager's directory.
-      const auto version = check_accepted_version(*membership.roster, roster_file, data_directory);
-      if (!version && version.error().code != ErrorCode::kIo)
-        return tl::unexpected(version.error());
-      BIFROST_TRY(check_received_roster(membership, roster_file, data_directory));
-      // A new trust file may invalidate the roster from a peer, which otherwise stays in force.
-      const auto newer =
-          read_auto_installed_roster(read_roster_config(*root), member.asn, data_directory);
-      if (newer && !trust_file) {
-        BIFROST_TRY(check_succession(*membership.roster, roster_file, newer->roster.get_version(),
-                                     hash_roster(newer->roster)));
-      }
+  for (const TomlTable& root : read_manager_configs(directory, member)) {
+    const path data_directory = root.get_path("data_directory");
+    // The caller may lack the permission to read the manager's directory.
+    const auto version = check_accepted_version(*membership.roster, roster_file, data_directory);
+    if (!version && version.error().code != ErrorCode::kIo) return tl::unexpected(version.error());
+    BIFROST_TRY(check_received_roster(membership, roster_file, data_directory));
+    // A new trust file may invalidate the roster from a peer, which otherwise stays in force.
+    const auto newer =
+        read_auto_installed_roster(read_roster_config(root), member.asn, data_directory);
+    if (newer && !trust_file) {
+      BIFROST_TRY(check_succession(*membership.roster, roster_file, newer->roster.get_version(),
+                                   hash_roster(newer->roster)));
     }
   }
   FileChanges changes;
@@ -207,11 +216,11 @@ Result<FileChanges> install_roster(const path& directory, const path& roster_fil
 Result<SignedRoster> read_installed_roster(const path& directory) {
   BIFROST_ASSIGN(SignedRoster installed, read_roster_file(directory / kRosterFile));
   BIFROST_ASSIGN(const Member member, read_member_file(directory / kMemberFile));
-  for (const ManagerAddress& manager : member.managers) {
-    const auto root = read_toml_file(directory / get_manager_config_file(manager.name));
-    if (!root) continue;
-    auto newer = read_auto_installed_roster(read_roster_config(*root), member.asn,
-                                            root->get_path("data_directory"));
+  for (const TomlTable& root : read_manager_configs(directory, member)) {
+    const RosterConfig config = read_roster_config(root);
+    const path data_directory = root.get_path("data_directory");
+    if (config.auto_install) BIFROST_TRY(check_received_roster_access(data_directory));
+    auto newer = read_auto_installed_roster(config, member.asn, data_directory);
     if (newer && newer->roster.get_version() > installed.roster.get_version())
       installed = std::move(*newer);
   }

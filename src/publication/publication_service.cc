@@ -45,28 +45,40 @@ PublicationService::PublicationService(const PublicationEnvironment& environment
                environment.transport.get_local_node().asn),
       bmp_(environment.loop, environment.run_in_background, std::move(bmp),
            environment.loader.get_holder(), exchange_) {
-  const auto roster = environment.loader.get_holder().get_base();
-  if (rtr_ || std::ranges::any_of(roster->get_members(), &Member::has_publication_rights)) {
-    set_incomplete(true);
+  RosterHolder& holder = environment.loader.get_holder();
+  const auto roster = holder.get_base();
+  // A roster that installed itself is lost with the disk. One that was just installed is current.
+  const bool may_be_outdated = environment.loader.get_config().auto_install &&
+                               environment.loader.get_replaced_version() == 0;
+  if (rtr_ || may_be_outdated ||
+      std::ranges::any_of(roster->get_members(), &Member::has_publication_rights)) {
+    PublishedState state = holder.get_published_state();
+    state.is_incomplete = true;
+    state.uses_rpki = rtr_ != nullptr;
+    state.start_version = may_be_outdated ? roster->get_version() : 0;
+    holder.set_published_state(std::move(state));
     // By then, a lease that no informed replica renews has expired.
     poll_catch_up(environment.loop.now() + kMaxRuleLifetime, 0s);
   }
 }
 
-void PublicationService::set_incomplete(bool is_incomplete) {
+void PublicationService::finish_catch_up() {
   RosterHolder& roster = environment_.loader.get_holder();
   PublishedState state = roster.get_published_state();
-  state.is_incomplete = is_incomplete;
+  state.is_incomplete = false;
   roster.set_published_state(std::move(state));
 }
 
 void PublicationService::poll_catch_up(TimePoint deadline, Duration synchronized_duration) {
-  const bool is_synchronized =
-      exchange_.is_synchronized() && (!rtr_ || rtr_->get_status().connected_cache);
+  // A new roster can make further publications valid, which the peers then send again.
+  const uint64_t version = environment_.loader.get_newest_version();
+  const bool is_synchronized = std::exchange(catch_up_version_, version) == version &&
+                               exchange_.is_synchronized() &&
+                               (!rtr_ || rtr_->get_status().connected_cache);
   if ((is_synchronized && synchronized_duration >= kAnnouncementTimeout &&
        authority_.is_current()) ||
       environment_.loop.now() >= deadline) {
-    return set_incomplete(false);
+    return finish_catch_up();
   }
   catch_up_timer_ = environment_.loop.schedule(
       kCatchUpPollInterval,

@@ -53,7 +53,7 @@ class PublicationService {
 
  private:
   void notify_waiters();
-  void set_incomplete(bool is_incomplete);
+  void finish_catch_up();
   // `synchronized_duration` is how long the publications and ROAs have been complete so far.
   void poll_catch_up(TimePoint deadline, Duration synchronized_duration);
 
@@ -71,6 +71,7 @@ class PublicationService {
   BmpStation bmp_;
   std::multimap<TimePoint, std::function<void()>> waiters_;  // By deadline.
   Timer waiter_timer_;
+  uint64_t catch_up_version_ = 0;  // The newest roster at the latest poll.
   Timer catch_up_timer_;
 };
 

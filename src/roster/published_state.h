@@ -51,6 +51,9 @@ struct PublishedState {
   std::multimap<Asn, KeyUpdate> keys;  // A member's revocation follows its addition.
   std::shared_ptr<const PublishedSummary> summary;
   bool is_incomplete = false;  // The manager is catching up, and its disk may be old or empty.
+  // These two do not change, and matter only with `is_incomplete`.
+  bool uses_rpki = false;
+  uint64_t start_version = 0;  // Of a roster that a peer may still replace; otherwise 0.
 };
 
 }  // namespace bifrost

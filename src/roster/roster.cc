@@ -137,7 +137,10 @@ MonitoredPrefixes Roster::list_monitored_prefixes(Asn local_asn) const {
 Roster Roster::add_published_state(const PublishedState& state) const {
   Roster roster = *this;
   roster.published_summary_ = state.summary;
-  roster.is_incomplete_ = state.is_incomplete;
+  roster.is_incomplete_ =
+      state.is_incomplete &&
+      (state.uses_rpki || std::ranges::any_of(members_, &Member::has_publication_rights));
+  roster.may_be_outdated_ = state.is_incomplete && state.start_version == version_;
   for (const auto& [asn, prefixes] : state.prefixes) {
     if (const auto index = find_index(asn)) roster.members_[*index].published = prefixes;
   }

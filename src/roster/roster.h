@@ -77,8 +77,11 @@ class Roster {
   // Fails with kUnavailable unless `manager` is listed. No node accepts messages from another one.
   Result<> check_membership(const NodeId& manager) const;
   bool may_protect(Asn asn, const Prefix& destination) const;
-  // True if may_protect() can still be false for a prefix that `asn` has published.
-  bool may_lack_prefixes(Asn asn) const { return is_incomplete_ && find_member(asn) != nullptr; }
+  // True if may_protect() can still be false for a prefix that `asn` has published, or that a
+  // roster from before the loss of a disk has listed.
+  bool may_lack_prefixes(Asn asn) const {
+    return may_be_outdated_ || (is_incomplete_ && find_member(asn) != nullptr);
+  }
   // True if `asn` may protect `prefix` and no other member may protect any part of it.
   bool is_sole_protector(Asn asn, const Prefix& prefix) const;
   // True if `asn` may sample, trace and limit the packets from `source`: it may protect that
@@ -104,6 +107,7 @@ class Roster {
   std::vector<Asn> pending_asns_;
   std::shared_ptr<const PublishedSummary> published_summary_;
   bool is_incomplete_ = false;
+  bool may_be_outdated_ = false;
 };
 
 using JoinVersions = std::map<Asn, uint64_t>;  // The roster version that added each member.

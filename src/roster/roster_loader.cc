@@ -121,13 +121,11 @@ void report_received_error(const Error& error) {
   spdlog::warn("roster from a peer: {}", error.message);
 }
 
-void store_received_roster(const std::filesystem::path& path, const SignedRoster& roster,
-                           const AllianceTrust& trust) {
+Result<> store_received_roster(const std::filesystem::path& path, const SignedRoster& roster,
+                               const AllianceTrust& trust) {
   const Result<SignedRoster> stored = read_verified_roster(path, trust);
-  if (stored && stored->roster.get_version() >= roster.roster.get_version()) return;
-  if (const Result<> result = write_file_atomically(path, format_roster(roster)); !result) {
-    report_received_error(result.error());
-  }
+  if (stored && stored->roster.get_version() >= roster.roster.get_version()) return {};
+  return write_file_atomically(path, format_roster(roster));
 }
 
 }  // namespace
@@ -181,6 +179,13 @@ std::optional<SignedRoster> read_auto_installed_roster(
   const Result<SignedRoster> file = read_roster_file(config.file);
   if (!file || file->roster.get_version() >= received->roster.get_version()) return std::nullopt;
   return std::move(*received);
+}
+
+Result<> check_received_roster_access(const std::filesystem::path& data_directory) {
+  const Result<std::string> text = read_file(data_directory / kReceivedRosterFile);
+  if (text || text.error().code == ErrorCode::kNotFound) return {};
+  return make_error(text.error().code, "the manager may have installed a later roster: {}",
+                    text.error().message);
 }
 
 Result<uint64_t> check_accepted_version(const Roster& roster,
@@ -273,6 +278,15 @@ void RosterLoader::update_signer() {
   for (const auto& handler : signer_handlers_) handler();
 }
 
+Result<> RosterLoader::check_signing_key() const {
+  const Member* member = holder_.get()->find_member(local_asn_);
+  if (std::ranges::count(member->signing_keys, signer_.get_public_key()) > 0) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "no key of {} is valid, so other members refuse this replica's requests and "
+                    "answers; copy the member's latest signing key file to this host",
+                    config_.signing_key_file.native());
+}
+
 std::vector<PublicKey> RosterLoader::list_own_keys() const {
   std::vector<PublicKey> keys = installed_.retired_keys;
   if (installed_.key_rotation)
@@ -329,23 +343,44 @@ void RosterLoader::receive_roster(std::string text, const NodeId& sender,
         *roster = parse_verified_roster(text, to_string(sender), trust);
       },
       [this, roster, trust = installed_.trust, on_done = std::move(on_done)] {
-        if (*roster) {
-          loop_.run_blocking(
-              [this, roster, trust] {
-                store_received_roster(data_directory_ / kReceivedRosterFile, **roster, trust);
-              },
-              nullptr);
-        }
         const uint64_t previous_version = get_newest_version();
         // A reload may have replaced the trust file meanwhile.
         if (trust == installed_.trust) keep_if_newest(*roster);
         // Without a roster that was installed just now, a key rotation would revoke every key.
-        if (get_newest_version() > previous_version) reload();
+        if (get_newest_version() > previous_version) {
+          unstored_roster_ = newest_;
+          start_roster_write();
+          reload();
+        }
         on_done();
       });
 }
 
+void RosterLoader::start_roster_write() {
+  if (unstored_roster_ != newest_) unstored_roster_.reset();  // A roster file has replaced it.
+  if (!unstored_roster_ || std::exchange(is_writing_roster_, true)) return;
+  const auto result = std::make_shared<Result<>>();
+  loop_.run_blocking(
+      [this, result, roster = unstored_roster_, trust = installed_.trust] {
+        *result = store_received_roster(data_directory_ / kReceivedRosterFile, *roster, trust);
+      },
+      [this, result, roster = unstored_roster_] {
+        is_writing_roster_ = false;
+        const bool had_failed = std::exchange(has_roster_write_failed_, !*result);
+        if (*result) {
+          clear_warning("roster_not_stored");
+          if (unstored_roster_ == roster) unstored_roster_.reset();
+          return start_roster_write();
+        }
+        if (had_failed) return;
+        get_received_error_counter().Increment();
+        set_warning("roster_not_stored",
+                    "cannot store the roster from a peer yet: " + result->error().message);
+      });
+}
+
 void RosterLoader::poll_files() {
+  start_roster_write();
   if (std::string fingerprint = compute_file_fingerprint(config_);
       fingerprint != file_fingerprint_) {
     file_fingerprint_ = std::move(fingerprint);

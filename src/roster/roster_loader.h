@@ -50,6 +50,9 @@ Result<Membership> read_membership(const RosterConfig& config, Asn local_asn,
 std::optional<SignedRoster> read_auto_installed_roster(const RosterConfig& config, Asn local_asn,
                                                        const std::filesystem::path& data_directory);
 
+// Fails if the caller cannot tell whether `data_directory` has a roster from a peer.
+Result<> check_received_roster_access(const std::filesystem::path& data_directory);
+
 // Returns the last version accepted in `data_directory`, or 0. Fails if `roster` is a rollback.
 Result<uint64_t> check_accepted_version(const Roster& roster,
                                         const std::filesystem::path& roster_file,
@@ -80,6 +83,8 @@ class RosterLoader {
   const std::shared_ptr<const KeyRotation>& get_key_rotation() const {
     return installed_.key_rotation;
   }
+  // Fails if the other members refuse what this manager signs.
+  Result<> check_signing_key() const;
   // Signs with `key` whenever it is valid, instead of the oldest valid key.
   void prefer_signing_key(const PublicKey& key);
   // Returns every key of the signing key file: the retired and revoked ones, and then those with a
@@ -116,6 +121,7 @@ class RosterLoader {
                std::filesystem::path data_directory, const Membership& membership);
 
   void poll_files();
+  void start_roster_write();
   void apply_membership(const Result<Membership>& membership);
   void start_version_write();
   void handle_version_write(const Result<>& result);
@@ -133,6 +139,9 @@ class RosterLoader {
   // The versions of the roster that is installed, by either means, and of `newest_`.
   std::pair<uint64_t, uint64_t> applied_versions_;
   uint64_t replaced_version_ = 0;
+  std::shared_ptr<const SignedRoster> unstored_roster_;  // From a peer; each poll tries again.
+  bool is_writing_roster_ = false;
+  bool has_roster_write_failed_ = false;
   std::optional<PublicKey> preferred_key_;
   std::vector<std::function<void()>> reload_handlers_;
   std::vector<std::function<void()>> signer_handlers_;

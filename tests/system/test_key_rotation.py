@@ -117,6 +117,23 @@ def test_repeated_command_keeps_the_signing_key_in_use_valid(alliance, command_c
     wait_until(lambda: list_unreached(second) == [], 10)
 
 
+def test_replica_reports_that_its_signing_key_is_revoked(alliance):
+    member, neighbor = start_alliance(alliance, 2)
+    second = member.managers[1]
+    key_file = member.directory / "manager/signing.key"
+    stale_file = shutil.copy(key_file, member.directory / "manager/stale.key")
+    config = second.config_file.read_text()
+    second.config_file.write_text(config.replace("signing.key", "stale.key"))
+    second.restart()
+    second.wait_until_ready()
+    member.run("member rotate-node-keys --grace-s 4")
+    member.reload()
+    wait_until(lambda: count_key_changes(neighbor) == 2)
+    wait_until(lambda: "stale.key is valid" in str(second.get("/v1/status")["errors"]), 20)
+    shutil.copy(key_file, stale_file)
+    wait_until(lambda: second.get("/v1/status")["errors"] == [])
+
+
 def test_member_file_keeps_the_rosters_key_until_it_is_retired(alliance):
     member = alliance.add_member()
     alliance.sign_roster()

@@ -7,7 +7,7 @@ import ssl
 
 import pytest
 
-from support.lab import wait_until
+from support.lab import run_program, wait_until
 
 
 def wait_for_version(managers, version):
@@ -83,6 +83,22 @@ def test_manager_with_an_empty_disk_gets_the_roster_that_it_needs_to_connect(all
     manager.restart()
     wait_for_version([manager], version)
     wait_for_all_answers(manager)
+
+
+def test_received_roster_is_stored_once_the_disk_allows_and_shown_as_installed(alliance):
+    member, neighbor = start_members(alliance, 1, 1)
+    manager = member.managers[0]
+    stored_file = manager.data_directory / "received_roster.toml"
+    stored_file.mkdir()  # No file can replace a directory.
+    replace_text(neighbor.directory / "member.toml", "noc@", "abuse@")
+    neighbor.publish_entry()
+    wait_until(lambda: "cannot store the roster" in str(manager.get("/v1/status")["warnings"]))
+    arguments = ["roster", "show", "--installed", "-d", member.directory]
+    assert "may have installed a later roster" in run_program("bifrost", *arguments).stderr
+    stored_file.rmdir()
+    wait_until(stored_file.is_file)
+    replace_text(member.directory / "member.toml", 'name = "0"', 'name = "1"')
+    assert member.run("roster show --installed").split()[:2] == ["Version:", "3"]
 
 
 def test_replica_starts_from_a_roster_before_its_members_ca_rotation(alliance):

@@ -41,5 +41,18 @@ TEST(MemberPrefixesTest, CheckOfEachPacketDoesNotScanAllPrefixes) {
   EXPECT_LT(std::clock() - start, 3 * CLOCKS_PER_SEC);
 }
 
+TEST(RosterCatchUpTest, RosterOfTheStartMayLackPrefixesUntilAnotherReplacesIt) {
+  const PublishedState state{.is_incomplete = true, .start_version = 1};
+  const auto may_lack_prefixes = [&](uint64_t version, const Member& member, Asn asn) {
+    return Roster(version, {member}).add_published_state(state).may_lack_prefixes(asn);
+  };
+  const Member publisher{.asn = {1}, .customer_asns = {{65001}}};
+  EXPECT_TRUE(may_lack_prefixes(1, {.asn = {1}}, {1}));
+  EXPECT_TRUE(may_lack_prefixes(1, {.asn = {1}}, {2}));
+  EXPECT_FALSE(may_lack_prefixes(2, {.asn = {1}}, {1}));
+  EXPECT_TRUE(may_lack_prefixes(2, publisher, {1}));
+  EXPECT_FALSE(may_lack_prefixes(2, publisher, {2}));
+}
+
 }  // namespace
 }  // namespace bifrost
