@@ -20,3 +20,5 @@ the failure of the current replica. An outdated driver orders no fallback, since
 
 **Limits:** A member of an earlier release ignores the version. A restarted enforcer learns it again from the next query. The versions
 are wall times, so a change whose `ETag` precedes one that the partitioned replica has goes unnoticed until the next change.
+An incident that the partitioned replica opens after a lift overrules it. To reject that too, a member would have to know whether the lift's
+incident is still open; otherwise a member's last manager could place no limit for a new alert.

@@ -1,4 +1,6 @@
 // Replica 1 reaches the probes and the other members, but neither replica 0 nor the enforcer.
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -15,6 +17,15 @@ class PartitionedDriverTest : public IncidentTest {
     partition_replicas();
     run_for(8s);
     return flood;
+  }
+
+  void expect_lift_to_be_overruled() {
+    bool was_limited = false;
+    for (int step = 0; step < 200; ++step) {
+      run_for(100ms);
+      was_limited |= !get_rules().empty();
+    }
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(was_limited), "was_limited");
   }
 };
 
@@ -39,6 +50,35 @@ TEST_F(PartitionedDriverTest, DoesNotLimitEntryThatWasLiftedBeforeItsFlood) {
   run_for(1s);
   add_flow(kFromD, 2000);
   expect_limits_throughout({"c-edge"}, 40s);
+}
+
+TEST_F(PartitionedDriverTest, KnownIssueLaterOpeningOverrulesLift) {
+  partition_replicas();
+  add_flow(kFromC, 2000);
+  open_incident();
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  run_for(3s);
+  ASSERT_TRUE(submit_alert(make_alert(), 1));
+  expect_lift_to_be_overruled();
+}
+
+TEST_F(PartitionedDriverTest, KnownIssueLiftWithVersionBeforeAKnownChangeIsOverruled) {
+  add_flow(kFromC, 2000);
+  open_incident();
+  const Version version = get_manager('a').get_registers().create_version();
+  set_tolerated_pps(70);
+  run_for(3s);
+  partition_replicas();
+  run_for(8s);
+  LinkOverride lift;
+  lift.set_asn(get_asn('c').value);
+  lift.set_link("c-edge");
+  lift.set_mode(LinkOverride::MODE_LIFTED);
+  ASSERT_TRUE(wait_for_change([&](auto on_done) {
+    get_service().set_link_override(id_, lift, "test", std::move(on_done), version);
+  }));
+  run_for(3s);
+  expect_lift_to_be_overruled();
 }
 
 TEST_F(PartitionedDriverTest, RenewsLeaseWithConfirmedRateAfterTheOtherReplicaHasFailed) {
