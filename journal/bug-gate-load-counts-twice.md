@@ -12,4 +12,4 @@ load above the budget.
 round trip later if the victim's own samples are within the budget.
 
 **Tests.** `GateLoadTest`: `*CountOnce`, `PausedTransitMemberDoesNotDoubleTheLoad`, `EndedFloodIsNoReasonToLimitANewService` and
-`RuleEndsOnceTheOperatorDeclaresAmpleCapacities`.
+`RuleEndsOnceTheOperatorDeclaresAmpleCapacities`; `GateSnapshotTest`. Only the last reproduces the paused manager's round.

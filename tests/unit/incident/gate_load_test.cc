@@ -134,6 +134,7 @@ TEST_F(GateLoadTest, AggregateWithinItsBudgetHidesNoFloodedHost) {
   }
   run_for(3s);
   std::vector<Alert> alerts;
+  alerts.reserve(20);
   for (int index = 0; index < 20; ++index)
     alerts.push_back(make_vector_alert(wire::VECTOR_ANY,
                                        fmt::format("198.18.0.{}", index / 10 * 16 + index % 10)));
@@ -145,6 +146,7 @@ TEST_F(GateLoadTest, AggregateWithinItsBudgetHidesNoFloodedHost) {
 TEST_F(GateLoadTest, HostsWithOwnCapacitiesGetNoAggregate) {
   add_udp_flow(kFromB, 400, 443, "198.18.0.0").host_count = 16;
   std::vector<PrefixSettings> entries;
+  entries.reserve(16);
   for (int index = 0; index < 16; ++index)
     entries.push_back(make_link_entry(fmt::format("198.18.0.{}", index), 5000));
   start_gated_alliance(entries);
