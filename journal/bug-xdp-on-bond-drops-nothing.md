@@ -13,4 +13,5 @@ counts that already have them.
 **Cost:** One hash lookup per packet on a router with a bond, and one load on others. One netlink dump of the interfaces per listing. A
 new port is unlimited for up to 5 s.
 
-**Tests:** `XdpLimiterTest.RuleOnABondAppliesToItsCurrentPorts`, which is skipped on a kernel without bonding.
+**Tests:** `XdpProgramTest.PortGetsTheRulesOfItsMaster`, and
+`XdpLimiterTest.RuleOnABondAppliesToItsCurrentPorts`, which is skipped on a kernel without bonding.

@@ -6,6 +6,8 @@
 #include <numeric>
 #include <vector>
 
+#include "packet/header_size.h"
+
 namespace bifrost {
 namespace {
 
@@ -228,10 +230,6 @@ std::string encode_protocols(const TrafficFilter& filter) {
   return encode_values(kProtocol, get_included_protocols(filter.pattern), UINT8_MAX);
 }
 
-std::optional<bool> get_fragment_condition(const TrafficFilter& filter) {
-  return filter.vector == wire::VECTOR_FRAGMENT ? true : filter.pattern.is_fragment;
-}
-
 // One bit per term, with the match bit: some decoders keep only one bit of a term, and some routers
 // require the match bit.
 std::string encode_fragment_condition(std::optional<bool> is_fragment) {
@@ -432,11 +430,6 @@ std::string encode_bgp_notification(const BgpNotification& notification) {
   return encode_message(
       BgpMessageType::kNotification,
       encode_octets({notification.code, notification.subcode}) + notification.data);
-}
-
-int get_assumed_header_size(const TrafficFilter& filter) {
-  if (!filter.destination.address.is_ipv6) return 20;
-  return get_fragment_condition(filter) == true ? 48 : 40;
 }
 
 std::vector<TrafficFilter> partition_flow_filter(const TrafficFilter& filter) {

@@ -124,7 +124,4 @@ std::string encode_flow_announcement(const FlowSpecPath& path, const FlowSpecAtt
 std::string encode_flow_withdrawal(const FlowSpecPath& path);
 std::string encode_end_of_rib(bool is_ipv6);
 
-// Size of the IP headers that are assumed for packets that match `filter`.
-int get_assumed_header_size(const TrafficFilter& filter);
-
 }  // namespace bifrost

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "dataplane/client_allowances.h"
+#include "packet/header_size.h"
 
 namespace bifrost {
 namespace {

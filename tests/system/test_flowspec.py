@@ -195,7 +195,10 @@ def test_rule_that_spares_four_services_reaches_frr_and_bird(
     frr = Frr(isolated_namespace, directory / "frr", port=1790, **settings)
     bird = Bird(isolated_namespace, directory / "bird", port=1791, **settings)
     ports = (53, 443, 3478, 51820)
-    flows = [make_clients(vector="udp", destination_port=port, pps=100) for port in ports]
+    flows = [
+        make_clients(id=f"clients-{port}", vector="udp", destination_port=port, pps=100)
+        for port in ports
+    ]
     flows.append(make_flood(vector="udp", destination_ports={"min": 1, "max": 65535}, start_s=12))
     lab = start_lab(make_chain(flows=flows, alerts=[make_alert(vector="udp", at_s=14)]))
     entries = ", ".join(

@@ -53,6 +53,10 @@ bool matches_flood(const std::set<TrafficFilter>& rules, const TrafficFilter& fl
 bool passes_flood(const PlanInput& input, const LimitKey& key, const DesiredLimit& desired) {
   const TrackedLease* lease = input.leases.find_enforced_lease(key);
   const double flood_pps = std::max(desired.get_peak_pps(), desired.flood_pps);
+  if (lease != nullptr && desired.count) {
+    const double rate_bps = lease->status->limit().rate_bps();
+    if (rate_bps > 0 && rate_bps < flood_pps * desired.count->bits_per_packet) return false;
+  }
   return lease != nullptr && flood_pps > 0 && lease->status->limit().rate_pps() >= flood_pps &&
          (desired.is_manual || desired.flood_time > input.now - kEvidenceWindow);
 }

@@ -219,7 +219,10 @@ LinkCounts::HidingRules LinkCounts::estimate_hidden_drops(Asn asn,
     const double dropped_pps = lease.hidden_drops().has_rate_pps()
                                    ? lease.hidden_drops().rate_pps()
                                    : count->peak_pps - count->offered_pps;
-    rule.is_saturated = kMaxPassedRateError * count->offered_pps >= limit.rate_pps();
+    rule.is_saturated =
+        kMaxPassedRateError * count->offered_pps >= limit.rate_pps() ||
+        (limit.rate_bps() > 0 &&
+         kMaxPassedRateError * count->offered_pps * count->bits_per_packet >= limit.rate_bps());
     const bool is_hiding = dropped_pps > 0 &&
                            !(has_excess && lease.hidden_drops().has_rate_pps()) &&
                            rule.excess_time < member.time - kRetentionWindow;

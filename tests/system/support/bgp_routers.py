@@ -79,4 +79,5 @@ class Frr:
 
     def count_routes(self):
         command = ["vtysh", "--vty_socket", self.directory, "-d", "bgpd", "-c"]
-        return self.namespace.run([*command, "show bgp ipv4 flowspec detail"]).count("Destination")
+        output = self.namespace.run([*command, "show bgp ipv4 flowspec detail"])
+        return output.count("Destination Address")

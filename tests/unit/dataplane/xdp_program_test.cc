@@ -148,6 +148,16 @@ class FrameMutator {
   std::minstd_rand random_{*rc::gen::arbitrary<uint32_t>()};
 };
 
+TEST_F(XdpProgramTest, PortGetsTheRulesOfItsMaster) {
+  constexpr uint32_t kMasterIndex = 77;
+  ASSERT_TRUE(table_->set_rule(make_strict_rule(), 0, kMasterIndex, 0));
+  EXPECT_EQ(count_passed_syns(make_syn(), 20), 20);
+  ASSERT_TRUE(program_->set_port_masters({{kLoopbackIndex, kMasterIndex}}));
+  EXPECT_EQ(count_passed_syns(make_syn(), 20), kMinBurstSize);
+  ASSERT_TRUE(program_->set_port_masters({{kLoopbackIndex + 1, kMasterIndex}}));
+  EXPECT_EQ(count_passed_syns(make_syn(), 20), 20);
+}
+
 TEST_F(XdpProgramTest, LimitsExactlyThePacketsThatAProbeCounts) {
   std::array<int, 2> outcome_counts{};
   EXPECT_TRUE(rc::check([&] {

@@ -88,6 +88,20 @@ TEST_F(LimitStatesTest, OrderAboveTheFloodsRateDoesNotLimitIt) {
   EXPECT_EQ(get_state(), wire::LIMIT_STATE_PASSED);
 }
 
+TEST_F(LimitStatesTest, BitRateLimitsAFloodBelowThePacketRate) {
+  constexpr double kBitRate = 500 * 8000;
+  add_traffic(kEdge, add_plain_group(200), 500, 200);
+  add_override(kEdge, LinkOverride::MODE_PINNED).set_rate_pps(2000);
+  wire::LeaseStatus& status = *add_lease({kEdge, kUdp}, 2000).status;
+  status.mutable_limit()->set_rate_bps(kBitRate);
+  // The probe counts only what the rule passes.
+  set_count({kEdge, kUdp}, 500, 200).set_offered_bps(kBitRate);
+  status.mutable_hidden_drops()->set_rate_pps(900);
+  *report_.add_leases() = status;
+  EXPECT_EQ(get_input().counts.find_count(kEdge, kUdp, now_).value().offered_pps, 1400);
+  EXPECT_EQ(get_state(), wire::LIMIT_STATE_LIMITED);
+}
+
 TEST_F(LimitStatesTest, FloodBehindABoundaryIsUnlimitedUntilItsFallback) {
   add_traffic(kEdge, add_plain_group(200), 9000, 200);
   stream_.found.entries[0].key.kind = EntryKind::kBoundary;

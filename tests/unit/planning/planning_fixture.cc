@@ -66,12 +66,13 @@ void PlanningTest::add_traffic(const DirectedLink& link, size_t group_index, dou
   set_count({link, kUdp}, plain_pps, ceiling_pps);
 }
 
-void PlanningTest::set_count(const LimitKey& key, double pps, double ceiling_pps) {
+wire::RateReport& PlanningTest::set_count(const LimitKey& key, double pps, double ceiling_pps) {
   wire::RateReport& report = reports_[key];
   report.set_offered_pps(pps);
   report.set_peak_pps(pps);
   report.set_ceiling_pps(ceiling_pps);
   report.set_counted_ms(30'000);
+  return report;
 }
 
 TrackedLease& PlanningTest::add_lease(const LimitKey& key, double rate_pps, Duration flood_age) {

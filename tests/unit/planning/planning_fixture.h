@@ -37,7 +37,7 @@ class PlanningTest : public testing::Test {
   // Gives one group on `link` 100 samples like `packet` and a count of `pps`.
   void add_traffic(const DirectedLink& link, size_t group_index, double pps, double ceiling_pps,
                    const UdpPacket& packet = {});
-  void set_count(const LimitKey& key, double pps, double ceiling_pps);
+  wire::RateReport& set_count(const LimitKey& key, double pps, double ceiling_pps);
   // The lease has been in force for 30 s, and its latest sign of a flood is `flood_age` old.
   TrackedLease& add_lease(const LimitKey& key, double rate_pps, Duration flood_age = 1s);
   LinkOverride& add_override(const DirectedLink& link, LinkOverride::Mode mode);
