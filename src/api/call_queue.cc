@@ -23,19 +23,26 @@ void CallQueue::push(QueuedCall call) {
   if (const Result<> capacity = check_capacity(call.is_bulk); !capacity) return call.run(capacity);
   call.queued_at = loop_.now();
   const std::lock_guard lock(mutex_);
-  if (control_calls_.empty() && bulk_calls_.empty()) loop_.post([this] { run_next_call(); });
+  if (control_calls_.empty() && bulk_calls_.empty()) loop_.post([this] { run_slice(); });
   std::deque<QueuedCall>& calls = call.is_bulk ? bulk_calls_ : control_calls_;
   calls.push_back(std::move(call));
 }
 
-void CallQueue::run_next_call() {
-  std::unique_lock lock(mutex_);
-  std::deque<QueuedCall>& calls = control_calls_.empty() ? bulk_calls_ : control_calls_;
-  QueuedCall call = std::move(calls.front());
-  calls.pop_front();
-  if (!control_calls_.empty() || !bulk_calls_.empty()) loop_.post([this] { run_next_call(); });
-  lock.unlock();
-  run_or_defer_call(std::move(call));
+void CallQueue::run_slice() {
+  const TimePoint deadline = loop_.now() + kMaxSliceDuration;
+  bool is_last_call = false;
+  for (size_t call_count = 1; !is_last_call; ++call_count) {
+    std::unique_lock lock(mutex_);
+    std::deque<QueuedCall>& calls = control_calls_.empty() ? bulk_calls_ : control_calls_;
+    QueuedCall call = std::move(calls.front());
+    calls.pop_front();
+    is_last_call =
+        control_calls_.empty() || call_count == kMaxSliceCallCount || loop_.now() >= deadline;
+    if (is_last_call && (!control_calls_.empty() || !bulk_calls_.empty()))
+      loop_.post([this] { run_slice(); });
+    lock.unlock();
+    run_or_defer_call(std::move(call));
+  }
 }
 
 void CallQueue::run_or_defer_call(QueuedCall call) {

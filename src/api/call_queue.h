@@ -1,6 +1,6 @@
-// Hands API calls from the HTTP thread to the manager's loop. Calls run one per loop iteration, so
-// that heartbeats and renewals interleave with them, and bulk calls (uploaded captures) run only
-// when no other call waits.
+// Hands API calls from the HTTP thread to the manager's loop. Calls run in short slices, so that
+// heartbeats and renewals interleave with them, and bulk calls (uploaded captures) run one per loop
+// iteration when no other call waits.
 #pragma once
 
 #include <deque>
@@ -34,6 +34,10 @@ class CallQueue {
   static constexpr size_t kMaxCallCount = 4096;  // Of each kind.
   // New bulk calls are refused while the oldest one has waited this long.
   static constexpr Duration kMaxBulkDelay = 500ms;
+  // An iteration of a busy loop takes tens of milliseconds, so with one call per iteration a burst
+  // of alerts would delay other requests by seconds.
+  static constexpr Duration kMaxSliceDuration = 25ms;
+  static constexpr size_t kMaxSliceCallCount = 64;
   static constexpr Duration kMaxHistoryDelay = 10s;
   // A pause ends the connections, so a delayed change waits this long for a current history.
   static constexpr Duration kReconnectionTimeout = 3s;
@@ -46,7 +50,7 @@ class CallQueue {
   void push(QueuedCall call);
 
  private:
-  void run_next_call();
+  void run_slice();
   void run_or_defer_call(QueuedCall call);
   void start_call(QueuedCall call);
   void retry_deferred_calls();

@@ -351,11 +351,12 @@ std::vector<const IncidentRecord*> IncidentCatalog::get_closed_primaries(size_t 
   return primaries;
 }
 
-std::set<std::string> IncidentCatalog::get_merged_ids(const IncidentRecord& primary) const {
+const std::set<std::string>& IncidentCatalog::get_merged_ids(const IncidentRecord& primary) const {
+  static const std::set<std::string> kNoIds;
   if (primary.closure) return primary.closed_merged_ids;
   const auto& merged_ids = get_groups().merged_ids;
   const auto found = merged_ids.find(primary.id);
-  return found == merged_ids.end() ? std::set<std::string>{} : found->second;
+  return found == merged_ids.end() ? kNoIds : found->second;
 }
 
 std::vector<const IncidentRecord*> IncidentCatalog::get_records(

@@ -196,7 +196,8 @@ class IncidentCatalog {
            std::views::filter(
                [](const IncidentRecord* record) { return record->alert.has_value(); });
   }
-  std::set<std::string> get_merged_ids(const IncidentRecord& primary) const;
+  // Valid until the next change.
+  const std::set<std::string>& get_merged_ids(const IncidentRecord& primary) const;
   // Returns `primary` and those of its merged records whose opening has arrived.
   std::vector<const IncidentRecord*> get_records(const IncidentRecord& primary) const;
   // Returns the open record that `alert` repeats, or that it widens to all vectors, or null. Only a

@@ -70,7 +70,7 @@ void AlertHandler::submit_alerts(std::vector<Alert> alerts, const ChangeCallback
   for (Alert& alert : alerts) {
     if (queued_count + batch.size() < kMaxQueuedAlertCount) {
       batch.emplace_back(
-          std::bind_front(&AlertHandler::submit_alert, this, std::move(alert), on_done));
+          std::bind_front(&AlertHandler::start_alert, this, std::move(alert), on_done, false));
     } else {
       post_change_result(
           loop_, on_done,
@@ -81,9 +81,15 @@ void AlertHandler::submit_alerts(std::vector<Alert> alerts, const ChangeCallback
 }
 
 void AlertHandler::submit_alert(const Alert& alert, ChangeCallback on_done) {
+  start_alert(alert, std::move(on_done), true);
+}
+
+void AlertHandler::start_alert(const Alert& alert, ChangeCallback on_done, bool needs_view) {
   lifecycle_.reconcile_records();
-  const auto pending = std::make_shared<PendingAlert>(
-      PendingAlert{.alert = alert, .start_time = loop_.now(), .on_done = std::move(on_done)});
+  const auto pending = std::make_shared<PendingAlert>(PendingAlert{.alert = alert,
+                                                                   .start_time = loop_.now(),
+                                                                   .on_done = std::move(on_done),
+                                                                   .needs_view = needs_view});
   const Result<> result = admit_alert(alert).and_then([&] { return write_alert(*pending); });
   if (!result)
     return post_change_result(loop_, std::move(pending->on_done), tl::unexpected(result.error()));
@@ -234,16 +240,13 @@ void AlertHandler::schedule_replies() {
 }
 
 void AlertHandler::reply_to_alerts() {
-  // A view visits every merged record, so the replies of one pass share it. By incident id.
-  std::map<std::string, IncidentView> views;
+  Views views;
   for (std::shared_ptr<PendingAlert>& pending : std::exchange(pending_alerts_, {})) {
-    if (auto reply = build_reply(*pending)) {
+    if (auto reply = build_reply(*pending, views)) {
       if (*reply) {
         const IncidentRecord& incident = *catalog_.find_primary(pending->id);
-        const auto [view, is_new] = views.try_emplace(incident.id);
-        if (is_new)
-          view->second = build_incident_view(store_, context_.supervisor, incident, false);
-        (*reply)->incident = view->second;
+        (*reply)->incident.id = incident.id;
+        if (pending->needs_view) (*reply)->incident = get_view(incident, views);
         context_.supervisor.resume_incident(incident.id);
       }
       pending->on_done(std::move(*reply));
@@ -256,8 +259,15 @@ void AlertHandler::reply_to_alerts() {
   });
 }
 
+const IncidentView& AlertHandler::get_view(const IncidentRecord& incident, Views& views) const {
+  const auto [view, is_new] = views.try_emplace(incident.id);
+  if (is_new) view->second = build_incident_view(store_, context_.supervisor, incident, false);
+  return view->second;
+}
+
 // The caller adds the view to a successful reply.
-std::optional<Result<IncidentChange>> AlertHandler::build_reply(PendingAlert& pending) {
+std::optional<Result<IncidentChange>> AlertHandler::build_reply(PendingAlert& pending,
+                                                                Views& views) {
   if (!pending.durability) return std::nullopt;
   const Alert& alert = pending.alert;
   const IncidentRecord* joined = catalog_.find_record(pending.id);
@@ -308,7 +318,7 @@ std::optional<Result<IncidentChange>> AlertHandler::build_reply(PendingAlert& pe
       return tl::unexpected(order.error());
   }
   if (alert.infers_vector && age < kInferenceTimeout && !incident.closure &&
-      build_incident_view(store_, context_.supervisor, incident, false).is_vector_pending) {
+      get_view(incident, views).is_vector_pending) {
     return std::nullopt;
   }
   if (alert.version && pending.id == pending.own_id) record_acceptance(pending);

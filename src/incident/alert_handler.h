@@ -19,7 +19,7 @@ class AlertHandler {
   // `lifecycle` must outlive the handler.
   AlertHandler(const IncidentContext& context, IncidentLifecycle& lifecycle);
 
-  // See IncidentService.
+  // See IncidentService. The replies to a batch have only the id of their incident.
   void submit_alert(const Alert& alert, ChangeCallback on_done);
   void submit_alerts(std::vector<Alert> alerts, const ChangeCallback& on_done);
 
@@ -40,8 +40,13 @@ class AlertHandler {
     bool is_new = false;
     TimePoint start_time;
     ChangeCallback on_done;
+    bool needs_view = true;                        // Otherwise the reply's view has only its id.
     std::optional<Result<Durability>> durability;  // Absent until the store has answered.
   };
+  // A view visits every merged record, so the replies of one pass share it. By incident id.
+  using Views = std::map<std::string, IncidentView>;
+
+  void start_alert(const Alert& alert, ChangeCallback on_done, bool needs_view);
 
   Result<> admit_alert(const Alert& alert);
   Result<> check_later_close(const Alert& alert, Version version) const;
@@ -49,7 +54,8 @@ class AlertHandler {
   void join_incident(const PendingAlert& pending, const IncidentRecord& covering);
   void confirm_alert(const std::shared_ptr<PendingAlert>& pending, bool may_rewrite);
   // Absent while the reply must wait.
-  std::optional<Result<IncidentChange>> build_reply(PendingAlert& pending);
+  std::optional<Result<IncidentChange>> build_reply(PendingAlert& pending, Views& views);
+  const IncidentView& get_view(const IncidentRecord& incident, Views& views) const;
   void record_answered_id(const PendingAlert& pending);
   void record_refusal(const PendingAlert& pending);
   void record_acceptance(const PendingAlert& pending);

@@ -144,7 +144,7 @@ void IncidentLifecycle::add_flow_samples(const SampleSet& samples) {
 }
 
 wire::IncidentEvent IncidentLifecycle::build_close(const IncidentRecord& primary) const {
-  const std::set<std::string> merged_ids = catalog_.get_merged_ids(primary);
+  const std::set<std::string>& merged_ids = catalog_.get_merged_ids(primary);
   wire::IncidentEvent change;
   change.set_incident_id(primary.id);
   change.mutable_closed()->mutable_merged_incident_ids()->Assign(merged_ids.begin(),

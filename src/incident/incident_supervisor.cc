@@ -60,6 +60,7 @@ void IncidentSupervisor::update_replicas() {
   if (is_catching_up || !replica_set_.has_responsive_replica()) last_isolation_time_ = loop_.now();
   if (loop_.now() - last_isolation_time_ > kReplicaSettleTime) suspended_ids_.clear();
   if (replica_set_.has_responsive_replica()) default_alert_time_ = loop_.now();
+  view_cache_.remove_expired_views();
   transfer_merged_drivers();
   remove_unused_replicas();
   for (const IncidentRecord* incident : std::vector(catalog_.get_targets())) {
@@ -302,26 +303,35 @@ bool IncidentSupervisor::awaits_findings(const IncidentRecord& primary) const {
 
 void IncidentSupervisor::fill_view(const IncidentRecord& primary, IncidentView& view,
                                    bool includes_history) const {
-  const std::vector<const IncidentRecord*> records = catalog_.get_records(primary);
-  const IncidentReplica* own = find_replica(primary.id);
   if (primary.closure) {
-    if (own != nullptr) own->show_unconfirmed_limits(view.findings);
+    if (const IncidentReplica* own = find_replica(primary.id))
+      own->show_unconfirmed_limits(view.findings);
     return;
   }
-  if (own != nullptr) own->fill_view(view, includes_history);
-  add_stored_findings(primary, view);
+  if (!includes_history && view_cache_.fill_view(view)) return;
+  const std::vector<const IncidentRecord*> records = catalog_.get_records(primary);
+  merge_findings(records, view, includes_history);
+  if (!includes_history) view_cache_.add_view(view, records.size());
+}
+
+// The first of `records` is the primary.
+void IncidentSupervisor::merge_findings(std::span<const IncidentRecord* const> records,
+                                        IncidentView& view, bool includes_history) const {
+  const IncidentRecord& primary = *records.front();
+  if (const IncidentReplica* own = find_replica(primary.id)) own->fill_view(view, includes_history);
+  add_stored_findings(primary, view, includes_history);
   const bool is_target = catalog_.find_target(primary.id) == &primary;
   std::vector<TargetView> parts;
   for (const IncidentRecord* record : records | std::views::drop(1)) {
     const IncidentReplica* replica = find_replica(record->id);
     if (replica == nullptr &&
         (record->snapshots.empty() || record->filter.destination == primary.filter.destination)) {
-      add_stored_findings(*record, view);
+      add_stored_findings(*record, view, includes_history);
       continue;
     }
     TargetView& part = parts.emplace_back();
     if (replica != nullptr) replica->fill_view(part.view, includes_history);
-    add_stored_findings(*record, part.view);
+    add_stored_findings(*record, part.view, includes_history);
     part.is_current = catalog_.find_target(record->id) == record;
   }
   merge_target_views(parts, is_target, view);

@@ -10,6 +10,7 @@
 #include "catalog/settings_version_tracker.h"
 #include "common/event_log.h"
 #include "incident/findings/findings_recorder.h"
+#include "incident/findings/merged_view_cache.h"
 #include "incident/incident_closer.h"
 #include "incident/incident_replica.h"
 #include "incident/target_settings_builder.h"
@@ -61,7 +62,8 @@ class IncidentSupervisor {
   // True if the open `primary` predates this process, which has just started and has not yet had a
   // driver's findings.
   bool awaits_findings(const IncidentRecord& primary) const;
-  // Adds the findings of all records of `primary` to its stored `view`.
+  // Adds the findings of all records of `primary` to its stored `view`. Without history, those of
+  // a large incident may be from MergedViewCache.
   void fill_view(const IncidentRecord& primary, IncidentView& view, bool includes_history) const;
   IncidentReplica& get_replica(const std::string& id);
   // Returns null if this process knows no findings of the incident.
@@ -71,6 +73,8 @@ class IncidentSupervisor {
   void resume_incident(const std::string& id) { suspended_ids_.erase(id); }
 
  private:
+  void merge_findings(std::span<const IncidentRecord* const> records, IncidentView& view,
+                      bool includes_history) const;
   IncidentSettings build_settings(const IncidentRecord& incident) const;
   std::optional<TimePoint> find_latest_alert_time(const IncidentRecord& incident) const;
   DriverCallbacks build_callbacks(const std::string& id);
@@ -89,6 +93,7 @@ class IncidentSupervisor {
   ReplicaSet replica_set_;
   IncidentCloser closer_;
   FindingsRecorder findings_recorder_{loop_, catalog_};
+  mutable MergedViewCache view_cache_{loop_};
   std::set<std::string> suspended_ids_;
   std::map<std::string, TimePoint>
       retirement_times_;  // Of the retired records with a local driver.

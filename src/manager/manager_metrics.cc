@@ -30,8 +30,10 @@ size_t count_undecided_entries(const IncidentView& incident) {
   return links.size();
 }
 
-void update_incident_gauges(std::vector<IncidentView> incidents) {
-  std::erase_if(incidents, std::not_fn(&IncidentView::is_open));
+void update_incident_gauges(const IncidentService& service) {
+  std::vector<IncidentView> incidents;
+  for (const IncidentRecord* primary : service.get_catalog().get_open_primaries())
+    incidents.push_back(service.build_view(*primary, false));
   const auto set_sum = [&](const char* name, const char* help, auto get_value) {
     double sum = 0;
     for (const IncidentView& incident : incidents) sum += get_value(incident);
@@ -118,7 +120,7 @@ size_t count_unlimited_entries(const IncidentView& incident) {
 }
 
 void ManagerMetrics::update_gauges() {
-  update_incident_gauges(manager_.get_incidents().list_incidents());
+  update_incident_gauges(manager_.get_incidents());
   update_lease_gauges(manager_.get_orders().list_leases());
   for (const ProbeView& probe : manager_.get_probes().get_probes()) update_probe_gauges(probe);
   get_gauge("history_current", "1 once this replica has caught up with the others.")

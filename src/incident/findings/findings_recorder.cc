@@ -12,6 +12,7 @@ constexpr Duration kMinPeriodicSnapshotInterval = 30s;
 // Bound the log's growth. A name that waits for the budget is still in the digests.
 constexpr double kSnapshotBurst = 10;
 constexpr double kSnapshotsPerSecond = 1.0 / 30;
+constexpr Duration kFinalCountGapPerRecord = 2ms;
 
 IncidentView build_replica_view(const IncidentReplica& replica) {
   IncidentView view;
@@ -63,35 +64,43 @@ std::vector<wire::IncidentEvent> FindingsRecorder::collect_snapshots(const Repli
     events.emplace_back().set_incident_id(id);
     store_snapshot(view, *events.back().mutable_snapshot());
   }
-  for (auto& [id, history] : std::exchange(final_histories_, {})) {
-    const IncidentRecord* record = catalog_.find_record(id);
-    if (record == nullptr) continue;
+  collect_final_snapshots(events);
+  return events;
+}
+
+void FindingsRecorder::collect_final_snapshots(std::vector<wire::IncidentEvent>& events) {
+  const TimePoint now = clock_.now();
+  std::erase_if(final_counts_, [&](const auto& element) {
+    const auto& [id, counts] = element;
+    return catalog_.find_record(id) == nullptr ||
+           (counts.answers.empty() && counts.due_time <= now);
+  });
+  for (auto& [id, counts] : final_counts_) {
     // A writer's snapshot replaces its previous one, which must have been stored first.
-    if (states_.contains(id) && now - states_.at(id).write_time < kSnapshotCheckInterval) {
-      final_histories_.emplace(id, history);
+    if (now < counts.due_time ||
+        (states_.contains(id) && now - states_.at(id).write_time < kSnapshotCheckInterval)) {
       continue;
     }
+    const IncidentRecord& primary = *catalog_.find_record(id);
+    counts.due_time = now + kFinalCountGapPerRecord * std::ssize(primary.closed_merged_ids);
     IncidentView view;
-    load_final_findings(catalog_, *record, view);
+    load_final_findings(catalog_, primary, view);
+    LimitHistory history;
     history.merge_history(view.findings);
+    bool has_changed = false;
+    for (const auto& [asn, answer] : std::exchange(counts.answers, {}))
+      has_changed |= history.raise_drop_counts(asn, answer);
+    if (!has_changed) continue;
     history.write_history(view.findings);
     events.emplace_back().set_incident_id(id);
     store_snapshot(view, *events.back().mutable_snapshot());
   }
-  return events;
 }
 
 void FindingsRecorder::add_final_counts(const std::string& primary_id, Asn asn,
                                         const wire::OrderAnswer& answer) {
-  const IncidentRecord& primary = *catalog_.find_record(primary_id);
-  if (!primary.closure || answer.leases().empty()) return;
-  const auto [history, is_new] = final_histories_.try_emplace(primary_id);
-  if (is_new) {
-    IncidentView view;
-    load_final_findings(catalog_, primary, view);
-    history->second.merge_history(view.findings);
-  }
-  if (!history->second.raise_drop_counts(asn, answer) && is_new) final_histories_.erase(history);
+  if (catalog_.find_record(primary_id)->closure && !answer.leases().empty())
+    final_counts_[primary_id].answers.emplace_back(asn, answer);
 }
 
 bool FindingsRecorder::is_snapshot_due(const IncidentRecord& record, IncidentReplica& replica,

@@ -27,7 +27,7 @@ class FindingsRecorder {
   // Keeps the drop counts in a member's `answer` to the close of `primary_id` for the next
   // snapshot.
   void add_final_counts(const std::string& primary_id, Asn asn, const wire::OrderAnswer& answer);
-  bool has_final_counts() const { return !final_histories_.empty(); }
+  bool has_final_counts() const { return !final_counts_.empty(); }
 
  private:
   // The part of the findings whose every change is stored.
@@ -52,13 +52,21 @@ class FindingsRecorder {
     bool is_target = true;
   };
 
+  // The answers to one close. Comparing them with the stored counts decodes the snapshots of all
+  // merged records, each of which has its own answers, so they are compared in batches.
+  struct FinalCounts {
+    std::vector<std::pair<Asn, wire::OrderAnswer>> answers;
+    TimePoint due_time = TimePoint::min();
+  };
+
+  void collect_final_snapshots(std::vector<wire::IncidentEvent>& events);
   bool is_snapshot_due(const IncidentRecord& record, IncidentReplica& replica, State& state);
   bool lacks_final_findings(const IncidentRecord& record, const IncidentReplica& replica) const;
 
   const Clock& clock_;
   const IncidentCatalog& catalog_;
-  std::map<std::string, State> states_;                  // By the record's id.
-  std::map<std::string, LimitHistory> final_histories_;  // Not stored yet, by the primary's id.
+  std::map<std::string, State> states_;              // By the record's id.
+  std::map<std::string, FinalCounts> final_counts_;  // By the primary's id.
 };
 
 }  // namespace bifrost

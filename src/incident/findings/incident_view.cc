@@ -25,7 +25,7 @@ PacketRate sum_legacy_peaks(const IncidentCatalog& catalog, const IncidentRecord
 }  // namespace
 
 IncidentView build_stored_view(const IncidentCatalog& catalog, const IncidentRecord& primary) {
-  const std::set<std::string> merged_ids = catalog.get_merged_ids(primary);
+  const std::set<std::string>& merged_ids = catalog.get_merged_ids(primary);
   IncidentView view{.id = primary.id,
                     .merged_ids = {merged_ids.begin(), merged_ids.end()},
                     .filter = primary.filter,

@@ -151,6 +151,7 @@ void extend_rate_history(const std::vector<RatePoint>& other, std::vector<RatePo
 void fill_rate_history_gaps(const std::vector<RatePoint>& other, std::vector<RatePoint>& history) {
   // Points are about 1 s apart.
   constexpr Duration kMinRatePointDistance = 800ms;
+  if (other.empty()) return;
   std::set<WallTime> times;
   for (const RatePoint& point : history) times.insert(point.time);
   std::vector<RatePoint> missing = other;
@@ -273,10 +274,12 @@ void add_earlier_findings(const IncidentView& earlier, IncidentView& view) {
   add_missing_names(earlier.findings, findings);
   add_missing_details(earlier.findings, findings);
   add_earlier_reflections(earlier.findings, findings);
-  LimitHistory history;
-  history.merge_history(earlier.findings);
-  history.merge_history(findings);
-  history.write_history(findings);
+  if (!earlier.findings.limit_history().empty()) {
+    LimitHistory history;
+    history.merge_history(earlier.findings);
+    history.merge_history(findings);
+    history.write_history(findings);
+  }
   view.peak_rate = std::max(view.peak_rate, earlier.peak_rate);
   merge_timelines(earlier.timelines, view.timelines);
   fill_rate_history_gaps(earlier.rate_history, view.rate_history);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "common/metrics.h"
 #include "common/protocol_limits.h"
 #include "incident/findings/driver_report.h"
 #include "incident/findings/later_findings.h"
@@ -53,10 +54,15 @@ void store_timelines(const TargetTimelines& timelines, FindingsSnapshot& snapsho
   }
 }
 
-void load_snapshot(const FindingsSnapshot& snapshot, IncidentView& view) {
+void load_snapshot(const FindingsSnapshot& snapshot, IncidentView& view,
+                   bool includes_history = true) {
+  static auto& counter =
+      get_counter("incident_decoded_snapshots_total", "Stored findings that were decoded.");
+  counter.Increment();
   view.findings.ParseFromString(snapshot.findings());
   view.unreached = decode_unreached(snapshot.unreached());
   if (snapshot.has_peak_pps()) view.peak_rate = PacketRate{snapshot.peak_pps()};
+  if (!includes_history) return view.findings.clear_limit_history();
   view.timelines.clear();
   for (const wire::TargetTimeline& timeline : snapshot.timelines()) {
     if (const Result<Prefix> destination = from_wire(timeline.destination()))
@@ -71,9 +77,9 @@ void load_snapshot(const FindingsSnapshot& snapshot, IncidentView& view) {
   }
 }
 
-IncidentView decode_snapshot(const FindingsSnapshot& snapshot) {
+IncidentView decode_snapshot(const FindingsSnapshot& snapshot, bool includes_history = true) {
   IncidentView view;
-  load_snapshot(snapshot, view);
+  load_snapshot(snapshot, view, includes_history);
   return view;
 }
 
@@ -89,8 +95,9 @@ IncidentView decode_snapshot_until(const FindingsSnapshot& snapshot, WallTime en
 }
 
 // The rates of one destination must not alternate with those of the whole incident in its chart.
+// Appends the limit histories to `histories`, because each merge into `view` would copy its own.
 void add_record_findings(const IncidentRecord& record, bool is_part, WallTime end_time,
-                         IncidentView& view) {
+                         IncidentView& view, std::vector<wire::IncidentFindings>& histories) {
   const auto is_within_chart = [&](const RatePoint& point) {
     return point.time <= get_chart_end_time(view) && point.time >= view.rate_history.front().time;
   };
@@ -98,6 +105,8 @@ void add_record_findings(const IncidentRecord& record, bool is_part, WallTime en
        record.snapshots | std::views::values | std::views::reverse) {
     IncidentView earlier = decode_snapshot_until(snapshot, end_time);
     if (is_part) std::erase_if(earlier.rate_history, is_within_chart);
+    histories.emplace_back().mutable_limit_history()->Swap(
+        earlier.findings.mutable_limit_history());
     add_earlier_findings(earlier, view);
   }
 }
@@ -126,10 +135,10 @@ void store_snapshot(const IncidentView& view, FindingsSnapshot& snapshot) {
   }
 }
 
-void add_stored_findings(const IncidentRecord& record, IncidentView& view) {
+void add_stored_findings(const IncidentRecord& record, IncidentView& view, bool includes_history) {
   for (const FindingsSnapshot& snapshot :
        record.snapshots | std::views::values | std::views::reverse) {
-    add_earlier_findings(decode_snapshot(snapshot), view);
+    add_earlier_findings(decode_snapshot(snapshot, includes_history), view);
   }
 }
 
@@ -158,13 +167,19 @@ void load_final_findings(const IncidentCatalog& catalog, const IncidentRecord& p
     }
   }
   add_earlier_findings(closed, view);
+  std::vector<wire::IncidentFindings> histories;
   for (const IncidentRecord* record : catalog.get_records(primary)) {
     add_record_findings(*record, record->filter.destination != primary.filter.destination, end_time,
-                        view);
+                        view, histories);
   }
   truncate_rate_history(end_time, view);
   LimitHistory history;
+  // The first merge reserves the entries of `view`, and of equal states the last one stays.
   history.merge_history(view.findings);
+  for (const wire::IncidentFindings& other : histories | std::views::reverse)
+    history.merge_history(other);
+  history.merge_history(view.findings);
+  history.write_history(view.findings);
   history.write_totals(view.findings);
   view.rate_history = thin_rate_history(view.rate_history);
 }

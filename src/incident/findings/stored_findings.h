@@ -10,7 +10,9 @@ namespace bifrost {
 void store_snapshot(const IncidentView& view, FindingsSnapshot& snapshot);
 
 // Adds what the snapshots of `record` have and `view` lacks. It changes no current figure or limit.
-void add_stored_findings(const IncidentRecord& record, IncidentView& view);
+// `includes_history` selects the chart, the timelines and the limit history.
+void add_stored_findings(const IncidentRecord& record, IncidentView& view,
+                         bool includes_history = true);
 
 // Sets the findings of the closed `primary`. They depend only on the stored events.
 void load_final_findings(const IncidentCatalog& catalog, const IncidentRecord& primary,

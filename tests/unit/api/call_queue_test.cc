@@ -35,6 +35,15 @@ TEST_F(CallQueueTest, RunsBulkCallsLast) {
   EXPECT_THAT(outcomes_, ElementsAre("alert", "trace 1", "trace 2"));
 }
 
+TEST_F(CallQueueTest, RunsOneSliceOfCallsPerLoopIteration) {
+  for (size_t index = 0; index <= CallQueue::kMaxSliceCallCount; ++index) push_call("alert");
+  size_t call_count = 0;
+  loop_.post([&] { call_count = outcomes_.size(); });
+  loop_.run_for(1s);
+  EXPECT_EQ(call_count, CallQueue::kMaxSliceCallCount);
+  EXPECT_EQ(outcomes_.size(), CallQueue::kMaxSliceCallCount + 1);
+}
+
 TEST_F(CallQueueTest, AnswersEveryCallWhenFull) {
   for (size_t index = 0; index <= CallQueue::kMaxCallCount; ++index)
     push_call("trace", {.is_bulk = true});

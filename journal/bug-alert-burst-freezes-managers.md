@@ -1,0 +1,25 @@
+# Alerts for the hosts of a /22, or their close, froze both managers
+
+**Found by:** A tester, a model, who alerted 1,024 hosts of a flooded /22 and closed the merged incident.
+
+**Symptom:** The manager served 7 alerts/s, and an unrelated alert got no reply for 31 s. After the close, both APIs were unavailable
+for 33 to 61 s, and the rules stayed.
+
+**Cause:** Work per request that grew with the merged records. Shares are of the main thread's samples in `perf`.
+
+| Work | Share | Fix |
+|---|---|---|
+| Each answer to a close order, of which each merged identifier has one per member, decoded the snapshots of all records | 66% of a close | Answers are compared in batches, 2 ms per record apart |
+| Decoding them merged the whole limit history again for each snapshot, so one view took seconds | 84% of a close, partly within the row above | One merge for all snapshots |
+| The gauges built the views of all closed incidents every 5 s, and discarded them | | Only the open ones are built |
+| Each reply to an alert merged the findings of all records, with histories that it then discarded | 31% of a burst | `MergedViewCache`; no histories; no view for the alerts of a notification |
+| API calls ran one per loop iteration, which takes tens of milliseconds beside 1,000 drivers | | Slices of 25 ms |
+
+**Options:** Pacing the replies, so that more of them share a view, would limit a sequential sender to a few alerts per second.
+Omitting `merged_ids` and `limits` from a reply would break the API. So a reply still copies and formats those lists.
+
+**Cost:** In lists, replies and notifications, the findings of an open incident with at least 32 records are up to 1 ms per record old,
+and at most 1 s. Its identifiers, settings and state are current, and so is `GET /v1/incidents/ID`. Final drop counts are stored up
+to 4 s later.
+
+**Tests:** `AlertBurstTest`, which counts decoded snapshots, and `CallQueueTest.RunsOneSliceOfCallsPerLoopIteration`.
