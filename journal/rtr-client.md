@@ -17,3 +17,15 @@ Testers showed four faults in librtr 0.8, the version of Debian 12: [failover wo
 The manager stays connected to every cache, so a failover is a choice between tables and has no state of its own. The table of a transfer is built on the
 background thread. Version 1 and version 0 alternate until a cache answers, because an old cache may close the connection without an error report.
 A repeated announcement or the withdrawal of an unknown record changes nothing, where RFC 8210 would end the session. The client sends no Error Report, and logs the reason instead.
+
+## Measurements
+
+`bench/published_prefixes.py` with 1,000,000 ROAs and one cache, in three alternating runs on an idle machine:
+
+| | librtr (923a3717) | Own client |
+|---|---|---|
+| A hosting manager's memory with the ROAs alone | 236 MiB | 144 MiB |
+| Publishing the whole list | 2.39 to 2.49 s | 2.34 to 2.56 s |
+| CPU time of the whole machine, StayRTR and an ingest benchmark included | 82 to 92 s | 112 to 118 s |
+
+The last row is not explained. A Serial Query costs StayRTR under 10 ms, and with 200,000 ROAs on three cores, the managers used no more than before and StayRTR 4 s instead of 3.
