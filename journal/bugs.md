@@ -392,6 +392,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 - [A roster change or a restore isolated a member for good](bug-roster-ends-its-own-path.md)
 - [A roster that had installed itself was forgotten or overlooked](bug-self-installed-roster-forgotten.md)
 - [Nothing reported a replica's revoked signing key](bug-revoked-signing-key-unreported.md)
+- [`token remove` deleted the webhook's secret](bug-token-remove-deletes-other-secret.md)
 - [A stale or restored replica reverted the prefix list at every member](bug-stale-replica-reverts-prefix-list.md)
 - [A restore lost the audit records of prefix changes](bug-restore-loses-prefix-audit.md)
 - [One replica's smaller view of the prefixes replaced the other's at the probes](bug-replica-view-resets-probes.md)

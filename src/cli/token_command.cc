@@ -97,30 +97,37 @@ Result<> add_token(const TokenArguments& arguments) {
   return report_unlisted_prefixes(arguments);
 }
 
-// Deletes only the file that add_token() writes, and only if no other entry names it.
+// Deletes only the file that add_token() writes, and only if the removed entry alone names it.
 Result<> remove_token(const TokenArguments& arguments) {
   BIFROST_TRY(validate_name(arguments.name));
   const auto token_file =
       std::filesystem::path(arguments.directory) / get_token_file(arguments.name);
   BIFROST_ASSIGN(const auto config_files, list_manager_files(arguments.directory));
   FileChanges changes;
+  const auto is_token_file = [&](const std::filesystem::path& file) {
+    std::error_code error;
+    return std::filesystem::equivalent(file, token_file, error);
+  };
+  bool is_file_named = false;
   bool is_file_shared = false;
   for (const std::filesystem::path& file : config_files) {
     BIFROST_ASSIGN(const TomlTable root, read_toml_file(file));
     const std::vector<TokenConfig> tokens = read_api_config(root).tokens;
+    if (root.contains("webhook") && root.get_table("webhook").contains("token_file"))
+      is_file_shared |= is_token_file(root.get_table("webhook").get_path("token_file"));
     for (size_t index = 0; index < tokens.size(); ++index) {
-      if (std::error_code error; tokens[index].name != arguments.name) {
-        is_file_shared |= std::filesystem::equivalent(tokens[index].file, token_file, error);
+      if (tokens[index].name != arguments.name) {
+        is_file_shared |= is_token_file(tokens[index].file);
         continue;
       }
+      is_file_named |= is_token_file(tokens[index].file);
       if (tokens.size() == 1)
         return make_input_error("{} is the only token of {}; add another one first", arguments.name,
                                 file.native());
       BIFROST_ASSIGN(changes.emplace_back(), remove_toml_table(file, "api.tokens", index));
     }
   }
-  if (!is_file_shared && !require_absent(token_file))
-    changes.push_back({.path = token_file, .is_removal = true});
+  if (is_file_named && !is_file_shared) changes.push_back({.path = token_file, .is_removal = true});
   return apply_token_changes(changes);
 }
 

@@ -290,6 +290,14 @@ def test_token_remove_undoes_token_add_and_keeps_the_last_token(workspace):
     workspace.assert_refused("token remove read-only -d a", "is the only token")
 
 
+def test_token_remove_keeps_a_secret_of_another_setting(workspace):
+    (workspace.directory / "a/manager/other.token").write_text("0123456789abcdef")
+    assert workspace.run("token remove other -d a") == "no change\n"
+    with (workspace.directory / "a/manager.toml").open("a") as config:
+        config.write('[webhook]\ntoken_file = "manager/read-only.token"\n')
+    assert "removed" not in workspace.run("token remove read-only -d a")
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="chown requires root")
 def test_config_check_refuses_a_secret_that_the_daemon_cannot_read(workspace):
     role_directory = workspace.directory / "a/manager"
