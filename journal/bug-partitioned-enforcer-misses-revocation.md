@@ -10,6 +10,7 @@ requester's next lease was active.
 **Fix:** It decides again whenever it has had no responsive manager, as after a restart.
 
 **Cost:** If it then meets only a manager with an empty disk, new leases await approval until another returns, even if nothing was
-revoked.
+revoked. The enforcer sees the same in both cases: it loses both managers, and one returns empty. L4 already has no deadline while a replica that is down may hold the only
+copy of a revocation, but the checker granted that only after the enforcer's restart. It now does after its isolation too (schedule `varied` 201105163).
 
 **Tests:** `DecisionsTest.EnforcerThatWasCutOffFromAllReplicasIsNoQuorum`.

@@ -192,10 +192,11 @@ class ProgressChecker {
   }
 
   // A member grants no lease while a replica is down that may hold the only copy of a revocation:
-  // its enforcer has restarted since, and one of the other disks was lost.
+  // its enforcer has restarted or lost all managers since, and one of the other disks was lost.
   TimeSet find_catch_up_times() const {
     const FaultTimeline& faults = truth_.get_faults();
-    const NodeId enforcer = get_enforcer(entry_.asn);
+    const TimeSet isolated_times = make_time_set() - (faults.get_uptime(get_enforcer(entry_.asn)) &
+                                                      faults.get_any_manager_uptime(entry_.asn));
     const TimeSet disk_losses = find_disk_losses();
     TimeSet times;
     for (const auto& outage : make_time_set() - faults.get_all_managers_uptime(entry_.asn)) {
@@ -205,8 +206,7 @@ class ProgressChecker {
             -kNever);
       };
       const double start_s =
-          std::max(find_first_time(disk_losses),
-                   find_first_time(faults.get_fault_times(enforcer, FaultEffect::kMemoryLost)));
+          std::max(find_first_time(disk_losses), find_first_time(isolated_times));
       times += make_time_set(start_s, outage.upper());
     }
     return times;

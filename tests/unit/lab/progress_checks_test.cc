@@ -271,9 +271,19 @@ TEST_F(ReportTest, DeadlinesApplyUnlessAllReplicasFailAtOnce) {
 TEST_F(ReportTest, MemberThatMayHaveLostARevocationNeedNotGrantALease) {
   events_.erase("rule");
   add_fault("kill", "manager:64513/0", 2, kForever);
-  add_fault("wipe_disk", "manager:64513/1", 3, 4);
-  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
   add_fault("kill", "enforcer:64513", 3, 4);
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+  add_fault("wipe_disk", "manager:64513/1", 3, 4);
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+}
+
+// The enforcer cannot tell this from a partition in which both managers confirmed a revocation.
+TEST_F(ReportTest, MemberWhoseEnforcerLostAllManagersMayHaveLostARevocation) {
+  events_.erase("rule");
+  add_fault("kill", "manager:64513/0", 2, kForever);
+  add_fault("kill", "manager:64513/1", 3, 4);
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+  add_fault("wipe_disk", "manager:64513/1", 3, 4);
   EXPECT_THAT(list_broken_promises(), IsEmpty());
 }
 
