@@ -390,7 +390,8 @@ std::vector<ObservedPacket> ProfileTable::draw_packets(const Prefix& destination
     for (const ProfileSample& sample : stratum) {
       const float pps = sample.packet_count / duration_s;
       if (pps < min_pps) {
-        if ((total.position_pps += pps) < min_pps) continue;
+        total.position_pps += pps;
+        if (total.position_pps < min_pps) continue;
         total.position_pps -= min_pps;
       }
       samples.emplace_back(AddressedSample{sample, address}).packet_count =
