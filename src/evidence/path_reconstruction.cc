@@ -360,7 +360,7 @@ std::vector<size_t> group_samples(const RoundResult& round, const RepeatIndex& r
     groups[sample] = round.is_repeated(sample) ? 2 : repeats.may_be_repeated(sample) ? 1 : 0;
   }
   size_t group_count = 3;
-  const auto split_groups = [&](const std::vector<uint32_t>& samples) {
+  const auto split_groups = [&](std::span<const uint32_t> samples) {
     boost::unordered_flat_map<size_t, size_t> new_groups;
     for (const uint32_t sample : samples) {
       groups[sample] =
@@ -369,10 +369,12 @@ std::vector<size_t> group_samples(const RoundResult& round, const RepeatIndex& r
     group_count += new_groups.size();
   };
   split_groups(possible_replies);
+  std::set<const uint32_t*> unknown_sets;
   for (const auto& [asn, member] : round.get_members()) {
     for (const LinkObservation& link : member.links) {
       split_groups(link.matched_samples);
-      split_groups(link.unknown_samples);
+      if (unknown_sets.insert(link.unknown_samples.begin()).second)
+        split_groups(link.unknown_samples);
     }
   }
   return groups;

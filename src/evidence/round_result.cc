@@ -38,10 +38,19 @@ void remove_scrubber_passes(std::vector<LinkObservation>& links, size_t sample_c
     diverted_pps += link.get_offered_pps();
     return true;
   });
+  // Each value holds the original set, which keeps its address unique, and what remains of it.
+  std::map<const uint32_t*, std::pair<SharedIndexes, SharedIndexes>> remaining_sets;
   for (LinkObservation& link : links) {
     if (link.kind != wire::LINK_KIND_SCRUBBER) continue;
-    for (std::vector<uint32_t>* samples : {&link.matched_samples, &link.unknown_samples})
-      std::erase_if(*samples, [&](uint32_t sample) { return is_diverted[sample]; });
+    const auto was_diverted = [&](uint32_t sample) { return is_diverted[sample]; };
+    std::erase_if(link.matched_samples, was_diverted);
+    const auto [remaining, is_new] = remaining_sets.try_emplace(link.unknown_samples.begin());
+    if (is_new) {
+      std::vector<uint32_t> samples;
+      std::ranges::remove_copy_if(link.unknown_samples, std::back_inserter(samples), was_diverted);
+      remaining->second = {link.unknown_samples, SharedIndexes(std::move(samples))};
+    }
+    link.unknown_samples = remaining->second.second;
     if (link.rates.empty()) continue;
     const double returned_pps = std::min(diverted_pps, link.get_offered_pps());
     link.rates.front().set_offered_pps(link.get_offered_pps() - returned_pps);
@@ -61,10 +70,10 @@ bool MemberObservation::has_unobserved_ixp_port(Direction direction, uint32_t sa
 size_t MemberObservation::estimate_memory_size() const {
   size_t byte_count = 0;
   for (const LinkObservation& link : links) {
-    byte_count +=
-        sizeof(link) + link.matched_trials.capacity() * sizeof(MatchedTrial) +
-        (link.matched_samples.capacity() + link.unknown_samples.capacity()) * sizeof(uint32_t) +
-        link.rates.capacity() * sizeof(wire::RateReport);
+    byte_count += sizeof(link) + link.matched_trials.capacity() * sizeof(MatchedTrial) +
+                  link.matched_samples.capacity() * sizeof(uint32_t) +
+                  link.unknown_samples.estimate_memory_size() +
+                  link.rates.capacity() * sizeof(wire::RateReport);
   }
   return byte_count;
 }
@@ -93,13 +102,17 @@ void RoundResult::add_answer(Asn responder, const wire::QueryAnswer& answer) {
     if (!link.probed_link().empty()) probed_link = LinkId{link.probed_link()};
   }
   const TimePoint newest_time = samples_.samples.empty() ? TimePoint{} : samples_.get_newest_time();
+  std::map<std::string, SharedIndexes> unknown_sets;  // By their encoding.
   for (const wire::LinkResult& link : answer.links()) {
     for (const wire::DirectionResult& result : link.results()) {
+      const auto [unknown, is_new] = unknown_sets.try_emplace(result.unknown().SerializeAsString());
+      if (is_new)
+        unknown->second = SharedIndexes(decode_indexes(result.unknown(), get_sample_count()));
       LinkObservation& observation = member.links.emplace_back(LinkObservation{
           .link = {responder, LinkId{link.link()}, result.direction()},
           .kind = get_link_kind(link),
           .peer_asn = get_peer_asn(link),
-          .unknown_samples = decode_indexes(result.unknown(), get_sample_count()),
+          .unknown_samples = unknown->second,
           .expected_false_matches = result.expected_false_matches(),
           .window_expected_false_matches = result.window_expected_false_matches(),
           .queue_delay = measure_queue_delay(result),

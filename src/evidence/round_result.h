@@ -10,6 +10,7 @@
 #include "common/identifiers.h"
 #include "common/peer_table.h"
 #include "evidence/sample_set.h"
+#include "evidence/shared_indexes.h"
 #include "proto/query.pb.h"
 
 namespace bifrost {
@@ -43,7 +44,7 @@ struct LinkObservation {
   LinkKind kind = wire::LINK_KIND_EXTERNAL;
   Asn peer_asn;
   std::vector<uint32_t> matched_samples;  // Sorted, like unknown_samples.
-  std::vector<uint32_t> unknown_samples;
+  SharedIndexes unknown_samples;          // One gap of a probe can affect hundreds of links alike.
   std::vector<MatchedTrial> matched_trials;
   double expected_false_matches = 0;         // Of this round's trials.
   double window_expected_false_matches = 0;  // Of every trial that the probe counted.

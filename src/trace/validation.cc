@@ -242,11 +242,14 @@ Result<> validate_query_answer(const wire::QueryAnswer& answer, size_t sample_co
 
 Result<> check_link_sample_pairs(const wire::QueryAnswer& answer, size_t sample_count) {
   size_t pair_count = 0;
+  std::set<std::string> unknown_sets;
   for (const wire::LinkResult& link : answer.links()) {
     for (const wire::DirectionResult& result : link.results()) {
       size_t match_count = 0;
       for (const auto& bucket : result.matches()) match_count += count_indexes(bucket.samples());
-      pair_count += std::min(match_count, sample_count) + count_indexes(result.unknown());
+      pair_count += std::min(match_count, sample_count);
+      if (unknown_sets.insert(result.unknown().SerializeAsString()).second)
+        pair_count += count_indexes(result.unknown());
     }
   }
   if (pair_count <= kMaxLinkSamplePairCount) return {};

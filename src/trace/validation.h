@@ -44,7 +44,8 @@ wire::Priority get_effective_priority(const wire::Request& request);
 Result<> validate_query_answer(const wire::QueryAnswer& answer, size_t sample_count);
 
 // An incident stores and evaluates each pair of a link direction and a sample that is matched or
-// unknown there, although a pair takes only one bit of the answer.
+// unknown there, although a pair takes only one bit of the answer. Links with the same
+// unknown samples share them, so those count once.
 inline constexpr size_t kMaxLinkSamplePairCount = 1 << 20;
 Result<> check_link_sample_pairs(const wire::QueryAnswer& answer, size_t sample_count);
 
