@@ -5,6 +5,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Capture, mirrors and digests
 
+- [Interfaces that were down or absent took a probe's other links down](bug-interface-fault-affects-other-links.md)
 - [An atomic fragment header hid an IPv6 SYN flood](bug-atomic-fragment-hides-syn-flood.md)
 - [A stream that overlaps a broken one is no replacement](bug-broken-predecessor-leaves-gap.md)
 - [A cached summary hid a gap that was learned later](bug-cached-summary-hides-gap.md)
@@ -30,6 +31,8 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Traces and paths
 
+- [A gap on many links made a member's whole answer invalid](bug-gap-on-many-links.md)
+- [A LAG's missing probe counted as a random loss, or as zero](bug-lag-probe-outage.md)
 - [An ended flood was never named if its round got `busy`](bug-busy-round-is-never-repeated.md)
 - [A busy manager answered "not seen" for a capture with a wrong clock](bug-busy-time-check-gives-not-seen.md)
 - [Clients behind a queue of seconds were named and limited](bug-queued-acks-look-like-a-flood.md)
@@ -459,6 +462,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Console, metrics, notifications and `doctor`
 
+- [A later proposal on the same link was not notified](bug-later-proposal-not-notified.md)
 - [A second wait for approval repeated the notification id](bug-approval-notification-after-mode-change.md)
 - [The chart of an incident that closed itself lacked its flood](bug-chart-lacks-flood.md)
 - [Merging charts read past the end of one](bug-chart-merge-reads-past-its-end.md)
