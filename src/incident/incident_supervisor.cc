@@ -199,8 +199,8 @@ void IncidentSupervisor::withdraw_limits(const IncidentRecord& closed_record,
   }
   std::optional<TimedFilter> operator_close;
   const IncidentRecord* primary = catalog_.find_primary(id);
-  // The members would take an incident that the operator has left open for a duplicate. Those up to
-  // protocol revision 3 compare packets instead of targets.
+  // The members would take an incident that the operator has left open for a duplicate. Those before
+  // release 0.5.0 compare packets instead of targets.
   const auto is_covered = [&](const IncidentRecord* record) {
     return contains(primary->filter, record->filter);
   };
