@@ -42,6 +42,9 @@ The simulator's `queues` family has one or two queues of 0.5 to 5 s each. Under 
 | 76, 134, 312 | L1 | Not diagnosed |
 | 282 | `clients`, `release` | Not diagnosed |
 
+Under the strict policy, three of seeds 1 to 100 break L2: 5, 67 and 81. In 5, uploaded samples put clients that retransmit above their ceiling. Assuming retransmissions behind every queue of 1 s
+did not fix it, and was dropped. The other two are not diagnosed.
+
 ## What remains
 
 - A delay of over 30 s, or one beside a gap in the same upstream link, still passes for an entry.
