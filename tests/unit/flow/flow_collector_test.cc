@@ -1,6 +1,7 @@
 #include "flow/flow_collector.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -211,6 +212,13 @@ TEST_F(FlowRecordFieldsTest, LengthOfAPaddedFrameIsUnknown) {
   EXPECT_NEAR(get_pps("a"), 200, 40);
   filter_.upper_layer_length = 40;
   EXPECT_EQ(get_pps("a"), 0);
+}
+
+TEST_F(FlowRecordFieldsTest, KnownIssueCountedLinkLayerHeaderChangesTheLength) {
+  constexpr int kEthernetHeaderSize = 14;
+  export_flows({{.protocol = kProtocolUdp, .payload_size = 440 + kEthernetHeaderSize}});
+  const double fraction = measure_matched_fraction({.upper_layer_length = 448});
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(fraction, 0), "fraction");
 }
 
 TEST_F(FlowRecordFieldsTest, ZeroPortsAloneAreFragmentsOrPortZero) {
