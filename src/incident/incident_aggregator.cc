@@ -81,8 +81,32 @@ std::vector<Aggregate> IncidentAggregator::find_capacity_aggregates() {
   return aggregates;
 }
 
+std::set<std::string> IncidentAggregator::find_full_links(Asn asn) const {
+  std::set<std::string> links;
+  for (const IncidentRecord* incident : find_candidates()) {
+    const IncidentReplica* replica = supervisor_.find_replica(incident->id);
+    if (replica == nullptr) continue;
+    const IncidentDriver* driver = replica->get_driver();
+    for (const auto& lease : replica->get_reported_findings().limits()) {
+      if (lease.asn() != asn.value) continue;
+      if (driver != nullptr && driver->get_leases().get_free_rule_count(asn) == 0) return {};
+      if (lacks_capacity(lease)) links.insert(lease.status().limit().link());
+    }
+  }
+  return links;
+}
+
 std::vector<TrafficFilter> IncidentAggregator::fit_member_capacity(
     Asn asn, const IncidentRecord* enclosing) const {
+  if (const std::set<std::string> links = find_full_links(asn); !links.empty()) {
+    if (auto filters = fit_link_capacity(asn, links, enclosing); !filters.empty()) return filters;
+  }
+  // The full enforcer may hold its rules on other links.
+  return fit_link_capacity(asn, {}, enclosing);
+}
+
+std::vector<TrafficFilter> IncidentAggregator::fit_link_capacity(
+    Asn asn, const std::set<std::string>& links, const IncidentRecord* enclosing) const {
   std::vector<TrafficFilter> filters;
   // The incidents that hold all of their rules. An aggregate takes over those of its merged ones.
   size_t served_count = 0;
@@ -99,7 +123,10 @@ std::vector<TrafficFilter> IncidentAggregator::fit_member_capacity(
     bool lacks_rule = false;
     std::set<std::string> holder_ids;
     for (const auto& lease : replica->get_reported_findings().limits()) {
-      if (lease.asn() != asn.value) continue;
+      if (lease.asn() != asn.value ||
+          (!links.empty() && !links.contains(lease.status().limit().link()))) {
+        continue;
+      }
       lacks_rule |= lacks_capacity(lease);
       if (lease.status().expires_in_ms() > 0) holder_ids.insert(lease.status().incident_id());
     }

@@ -63,6 +63,12 @@ class IncidentAggregator {
   bool may_free_rules(Asn asn) const;
   // With `enclosing`, joins only the targets that have left it, to prefixes within it.
   std::vector<TrafficFilter> fit_member_capacity(Asn asn, const IncidentRecord* enclosing) const;
+  // The same for the leases on `links`, or on all links if it is empty.
+  std::vector<TrafficFilter> fit_link_capacity(Asn asn, const std::set<std::string>& links,
+                                               const IncidentRecord* enclosing) const;
+  // Returns the links on which `asn` has refused a rule although it reports free ones, which are
+  // then another enforcer's. Empty if any local driver has a report without a free rule.
+  std::set<std::string> find_full_links(Asn asn) const;
   bool is_allowed(const Prefix& prefix) const;
   // True if the policy of `asn`, or of any member, has refused `prefix` or a part of it.
   bool is_refused(const Prefix& prefix, std::optional<Asn> asn) const;
