@@ -23,3 +23,16 @@ and at most 1 s. Its identifiers, settings and state are current, and so is `GET
 to 4 s later.
 
 **Tests:** `AlertBurstTest`, which counts decoded snapshots, and `CallQueueTest.RunsOneSliceOfCallsPerLoopIteration`.
+
+**Measured** on 3 shared CPUs with all nodes and 32 senders, as the longest response time of `/v1/status` (one run each):
+
+| Load | Before | After |
+|---|---|---|
+| 1,024 hosts of a /22 in random order | 4.5 s | |
+| Their close | Over 20 s | |
+| 4,096 hosts of a /20 in ascending order, 200/s | | 0.29 s |
+| Their close, with 3,563 merged identifiers | | 0.36 s |
+| Hosts of a /20 in random order, which stay about 1,000 separate targets | 4.0 s without the slices | 0.59 s |
+
+**Remaining:** In the last case the drivers saturate the main thread. It accepts about 45 alerts/s, and lists and closes take 1 to 2 s
+while another program competes for the CPUs.
