@@ -264,6 +264,8 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 - [An aggregate's rule lapses between short pulses](bug-prefix-rule-lapses-between-pulses.md)
 - [An aggregate limited all its hosts while one was flooded](bug-prefix-rule-outlasts-floods.md)
 - [A refused aggregate left its hosts without rules](bug-refused-aggregate-limits-nothing.md)
+- [A full enforcer made its member aggregate another enforcer's hosts](bug-full-enforcer-aggregates-other-enforcer.md)
+- [Alerts for the hosts of a /22, or their close, froze both managers](bug-alert-burst-freezes-managers.md)
 
 ## Alerts, closes, merges and overrides
 
