@@ -36,3 +36,5 @@ to 4 s later.
 
 **Remaining:** In the last case the drivers saturate the main thread. It accepts about 45 alerts/s, and lists and closes take 1 to 2 s
 while another program competes for the CPUs.
+With two test programs and the linter on the same 3 CPUs, the reply to an unrelated alert behind 1,024 others once took 30 s, although its
+flood was limited after 6 s. The cause was not profiled; formatting each reply's lists on the HTTP thread is the suspect.
