@@ -222,6 +222,17 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Data planes
 
+- [One rule with port ranges reset FRR's session and ended all others](bug-port-ranges-reset-frr.md)
+- [An XDP rule on a bond dropped nothing](bug-xdp-on-bond-drops-nothing.md)
+- [A FlowSpec byte rate passed many times the rule's packet rate](bug-flowspec-byte-rate-passes-flood.md)
+- [A host's redirect bypassed its prefix's limit, and redirects exceeded `max_rules`](bug-redirect-bypasses-prefix-limit.md)
+- [Flow records gave rules that matched none of their flood](bug-flow-records-give-wrong-rule.md)
+- [An entry was `limited` while its rule dropped nothing](bug-limited-without-drops.md)
+- [An XDP rule outlived its revocation](bug-xdp-rule-outlives-revocation.md)
+- [A reload to a stricter `sampled_link_mode` kept an unapproved rule](bug-reload-ignores-sampled-link-mode.md)
+- [A crash-looping enforcer kept its routes at GoBGP](bug-crash-loop-keeps-routes.md)
+- [With the manual's BIRD configuration, an enforcer's pause ended its limits for a minute](bug-bird-error-wait-time.md)
+- [Behind a bit rate, the drops were missing from the entry's rate](bug-bit-rate-hides-drops.md)
 - [A lease is active although its rule sees no packet](bug-active-rule-limits-nothing.md)
 - [A FlowSpec lease stayed announced without its route](bug-announced-without-route.md)
 - [A revoked rule stayed in force after a change of back end](bug-changed-data-plane-keeps-rules.md)
