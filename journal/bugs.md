@@ -31,6 +31,8 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Traces and paths
 
+- [A slow member off the flood's path delayed the limits of a new entry](bug-retry-budget-delays-new-entry.md)
+- [Repeated datagrams collapse a slow control link (open)](bug-datagrams-collapse-slow-link.md)
 - [A gap on many links made a member's whole answer invalid](bug-gap-on-many-links.md)
 - [A LAG's missing probe counted as a random loss, or as zero](bug-lag-probe-outage.md)
 - [An ended flood was never named if its round got `busy`](bug-busy-round-is-never-repeated.md)
@@ -382,6 +384,9 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Audit log, reports and drop totals
 
+- [A changed detector threshold was not audited if a later entry had the same prefix](bug-threshold-change-not-audited.md)
+- [After a token's replacement, local commands were audited under a program's name](bug-cli-takes-a-programs-token.md)
+- [After a restore, a closed incident reported a known rate of 0 and the strict policy](bug-lost-findings-read-as-zero.md)
 - [An expired incident's audit records lacked its merged identifiers](bug-audit-filter-omits-expired-merges.md)
 - [A lease that a replica listed had no report there](bug-listed-lease-without-report.md)
 - [The abuse report lost its drop count](bug-abuse-report-loses-drops.md)
@@ -403,6 +408,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Roster, certificates and onboarding
 
+- [An enforcer could not start after the removal of its last link](bug-last-link-stops-enforcer.md)
 - [After a key rotation, one lost disk undid confirmed changes](bug-rotation-discards-enforcer-copies.md)
 - [The documented rotation of the node keys cut the member off](bug-rotation-locks-member-out.md)
 - [A roster change or a restore isolated a member for good](bug-roster-ends-its-own-path.md)

@@ -53,9 +53,11 @@ void add_audited_values(const std::string& name, const toml::node& node,
       add_audited_values(name + "." + normalize_text(key.str()), value, settings);
   } else if (node.is_array_of_tables()) {
     size_t index = 0;
+    std::map<std::string, int> entry_counts;
     for (const toml::node& entry : *node.as_array()) {
-      add_audited_values(fmt::format("{}[{}]", name, get_entry_name(*entry.as_table(), index++)),
-                         entry, settings);
+      std::string path = fmt::format("{}[{}]", name, get_entry_name(*entry.as_table(), index++));
+      if (const int count = ++entry_counts[path]; count > 1) path += fmt::format("[{}]", count);
+      add_audited_values(path, entry, settings);
     }
   } else {
     settings[name] = format_toml_node(node);

@@ -49,10 +49,11 @@ Result<std::string> read_server_name(const HttpTlsFiles& files) {
   return get_server_name(certificates.at(0));
 }
 
-// File permissions decide which role the user gets.
+// File permissions decide which role the user gets. Of equal tokens, the others are a program's.
 Result<std::string> read_most_privileged_token(std::vector<TokenConfig> tokens) {
   std::ranges::stable_sort(tokens, std::greater(), [](const TokenConfig& token) {
-    return std::pair(token.scope == nullptr, token.role);
+    return std::tuple(token.scope == nullptr, token.role,
+                      token.name == "operator" || token.name == "read-only");
   });
   for (const TokenConfig& config : tokens) {
     if (Result<std::string> token = read_token_file(config.file)) return token;

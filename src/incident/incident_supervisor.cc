@@ -199,8 +199,8 @@ void IncidentSupervisor::withdraw_limits(const IncidentRecord& closed_record,
   }
   std::optional<TimedFilter> operator_close;
   const IncidentRecord* primary = catalog_.find_primary(id);
-  // The members would take an incident that the operator has left open for a duplicate. Those before
-  // release 0.5.0 compare packets instead of targets.
+  // The members would take an incident that the operator has left open for a duplicate. Those
+  // before release 0.5.0 compare packets instead of targets.
   const auto is_covered = [&](const IncidentRecord* record) {
     return contains(primary->filter, record->filter);
   };
@@ -304,6 +304,8 @@ bool IncidentSupervisor::awaits_findings(const IncidentRecord& primary) const {
 void IncidentSupervisor::fill_view(const IncidentRecord& primary, IncidentView& view,
                                    bool includes_history) const {
   if (primary.closure) {
+    // Only the registers have survived.
+    if (!primary.final_state && primary.snapshots.empty()) mark_findings_unknown(primary, view);
     if (const IncidentReplica* own = find_replica(primary.id))
       own->show_unconfirmed_limits(view.findings);
     return;
@@ -336,7 +338,11 @@ void IncidentSupervisor::merge_findings(std::span<const IncidentRecord* const> r
   }
   merge_target_views(parts, is_target, view);
   view.awaits_findings = awaits_findings(primary);
-  if (!view.awaits_findings) return;
+  if (view.awaits_findings) mark_findings_unknown(primary, view);
+}
+
+void IncidentSupervisor::mark_findings_unknown(const IncidentRecord& primary,
+                                               IncidentView& view) const {
   const IncidentSettings settings = settings_builder_.build_settings(primary);
   view.findings.set_requester_mode(settings.mode);
   view.findings.set_verdict_policy(settings.verdict_policy);

@@ -73,6 +73,7 @@ class IncidentSupervisor {
   void resume_incident(const std::string& id) { suspended_ids_.erase(id); }
 
  private:
+  void mark_findings_unknown(const IncidentRecord& primary, IncidentView& view) const;
   void merge_findings(std::span<const IncidentRecord* const> records, IncidentView& view,
                       bool includes_history) const;
   IncidentSettings build_settings(const IncidentRecord& incident) const;

@@ -4,6 +4,7 @@ import concurrent.futures
 import os
 import re
 import resource
+import shutil
 import subprocess
 import threading
 from pathlib import Path
@@ -71,6 +72,20 @@ def test_backup_of_running_manager_restores_acknowledged_changes(start_lab, tmp_
     manager.wait_until_ready()
     assert manager.get(path)["tolerated_pps"] >= min_rate
     assert len(manager.get("/v1/audit?action=tolerated_rate_set&limit=1000")["records"]) >= 20
+
+
+def test_closed_incident_whose_findings_were_lost_has_unknown_rates(start_lab):
+    (manager,) = start_victim_managers(start_lab, 1)
+    wait_until(lambda: manager.get("/v1/status")["has_quorum"])
+    alert = {"destination": VICTIM, "vector": "tcp_syn"}
+    path = "/v1/incidents/" + manager.request("POST", "/v1/incidents", alert).body["id"]
+    assert manager.request("DELETE", path).status == 200
+    manager.kill()
+    shutil.rmtree(manager.data_directory)
+    manager.restart()
+    wait_until(lambda: manager.request("GET", path).status == 200)
+    incident = manager.get(path)
+    assert (incident["offered_unknown"], incident["verdict_policy"]) == (True, "gated")
 
 
 def test_stale_replica_does_not_deny_a_lease_or_an_entry(start_lab):

@@ -29,6 +29,19 @@ def test_error_that_cannot_be_printed_gives_status_1(tmp_path):
         assert subprocess.run(command, stderr=full_disk).returncode == 1
 
 
+def test_local_command_prefers_the_operators_token_to_a_programs(start_lab):
+    manager = start_lab(make_chain()).get_manager(VICTIM_ASN)
+    config_file = Path(manager.config_file)
+    config_file.with_name("operator.token").write_text("operator-0123456789abcdef")
+    entry = '{name = "operator", role = "operator", file = "operator.token"}'
+    text = re.sub(r"(tokens = \[.*)\]", rf"\1, {entry}]", config_file.read_text())
+    config_file.write_text(text)
+    manager.restart()
+    manager.wait_until_ready()
+    result = run_program("bifrost", "whoami", "--json", "--config", config_file)
+    assert json.loads(result.stdout)["name"] == "operator"
+
+
 def test_incident_from_alert_to_closure(start_lab):
     lab = start_lab(make_approval_scenario())
     victim, ingress = lab.get_manager(VICTIM_ASN), lab.get_manager(VICTIM_ASN + 2)

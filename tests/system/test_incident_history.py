@@ -13,7 +13,7 @@ import pytest
 
 from support.lab import Manager, send_request, wait_until
 from support.openapi import assert_error
-from support.operator import run_cli, wait_for_limits
+from support.operator import append_settings, run_cli, wait_for_limits
 from support.scenarios import VICTIM, VICTIM_ASN, make_alert, make_chain, make_flood
 
 
@@ -139,6 +139,30 @@ def test_confirmed_note_outlasts_the_disks_of_both_managers(start_lab: Any) -> N
     lab.get_enforcer(VICTIM_ASN).restart()
     wait_until(lambda: second.request("POST", path, {"text": "third"}).status == 200)
     assert [note["text"] for note in first.get(path)["notes"]] == ["first", "second", "third"]
+
+
+def test_audit_log_tells_entries_of_one_prefix_apart(start_lab):
+    _, first, _ = start_replicas(start_lab)
+    entry = '[[detector.thresholds]]\nprefix = "198.18.0.0/24"\nvector = "{}"\nthreshold_pps = {}\n'
+    append_settings(first, entry.format("udp", 7001) + entry.format("icmp", 7002))
+    config_file = Path(first.config_file)
+    config_file.write_text(config_file.read_text().replace("pps = 7001", "pps = 7003"))
+    first.restart()
+    first.wait_until_ready()
+    wait_until(lambda: "7001 -> 7003" in run_cli(first, "audit"), 20)
+
+
+@pytest.mark.xfail(strict=True, reason="KnownIssue: a silence ends at a wall time")
+def test_clock_step_does_not_prolong_a_silence(start_lab):
+    step = {"action": "step_clock", "target": f"manager:{VICTIM_ASN}", "at_s": 0, "until_s": 15}
+    lab = start_lab(make_chain(faults=[{**step, "value": 7_200_000}]))
+    manager = lab.get_manager(VICTIM_ASN)
+    wait_until(lambda: manager.get("/v1/session")["unix_s"] > time.time() + 7000)
+    alert = {"destination": VICTIM, "vector": "tcp_syn"}
+    path = "/v1/incidents/" + manager.request("POST", "/v1/incidents", alert).body["id"]
+    manager.request("DELETE", path + "?silence_s=60")
+    wait_until(lambda: manager.get("/v1/session")["unix_s"] < time.time() + 7000)
+    assert manager.get(path)["silenced_until_unix_s"] < time.time() + 120
 
 
 def test_audit_log_records_policy_changes_at_a_reload_and_a_start(start_lab: Any) -> None:

@@ -316,6 +316,17 @@ def test_config_check_refuses_a_secret_that_the_daemon_cannot_read(workspace):
     workspace.assert_refused("config check a", "cannot read a/manager/operator.token")
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="chown requires root")
+@pytest.mark.xfail(strict=True, reason="KnownIssue: only root's files are checked")
+def test_config_check_refuses_a_secret_that_only_an_administrator_can_read(workspace):
+    role_directory = workspace.directory / "a/manager"
+    for path in (role_directory, *role_directory.iterdir()):
+        os.chown(path, 0, 1234)
+    role_directory.chmod(0o2750)
+    os.chown(role_directory / "signing.key", 1000, 1000)
+    workspace.assert_refused("config check a", "cannot read a/manager/signing.key")
+
+
 def test_config_check_names_the_cause(workspace):
     for name, old, new, expected_error in [
         ("a/enforcer.toml", "# metrics_listen", "metrics", 'enforcer.toml:6: unknown setting "met'),
@@ -349,6 +360,11 @@ def test_neighbor_that_is_added_later_is_kept(workspace):
     for name in "ab":
         workspace.run(f"roster add {name}/member.toml")
     assert "no path of neighbors" not in workspace.run("roster show")
+
+
+def test_enforcer_is_valid_after_the_removal_of_its_last_link(workspace):
+    workspace.run("member remove-link a-b -d a")
+    workspace.run("config check a/enforcer.toml")
 
 
 def test_link_is_added_to_xdp_enforcer(workspace):
