@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
@@ -42,6 +43,13 @@ TEST_F(CeilingTest, IsKnownAfterFiveSecondsPerVectorAndPrefix) {
   EXPECT_NEAR(query_ceiling("2001:db8:7::/48", wire::VECTOR_UDP), 620, 4);
   EXPECT_NEAR(query_ceiling("2001:db8:7::/64", wire::VECTOR_ANY), 620, 4);
   EXPECT_EQ(query_ceiling("198.19.0.1"), -1);
+}
+
+// Each of its 256 /64s without an entry adds a negligible rate.
+TEST_F(CeilingTest, KnownIssueIdleIpv6PrefixBesideABusyHostHasAHighCeiling) {
+  learn_flow({make_spec("2001:db8:7:ff00::1", wire::VECTOR_UDP), 2000});
+  const double ceiling_pps = query_ceiling("2001:db8:7::/56", wire::VECTOR_UDP);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(ceiling_pps, 100), "ceiling_pps");
 }
 
 TEST_F(CeilingTest, CoversARiseInTheFifthSecondInEveryTickPhase) {
