@@ -8,6 +8,6 @@
 
 **Fix:** A session's request reads a majority first, and gets 503 without one. With one or two nodes, a node that has caught up has every confirmed write, and needs no read.
 
-**Cost:** One round trip inside the member per request of a session. A manager that restarts while another node is down serves only static tokens until that node returns.
+**Cost:** One round trip inside the member per request of a session. If one of three nodes is down and another restarts, only static tokens work until the first returns. The restarted node may have lost the only other copy of a sign-out.
 
 **Test:** `test_sign_out_in_any_case_holds_at_a_replica_that_missed_it`.

@@ -24,8 +24,7 @@ std::shared_ptr<const AccessScope> read_scope(const TomlTable& table, std::strin
       table.get_integer("max_targets", 1, kMaxScopedTargetCount, scope.max_target_count);
   scope.history_start_time =
       table.get_optional("history_since", parse_absolute_time).value_or(WallTime());
-  if (!scope.prefixes.empty())
-    scope.grants = {{std::move(holder), scope.prefixes, scope.history_start_time}};
+  if (!scope.prefixes.empty()) scope.grants = {{std::move(holder), scope.prefixes}};
   return make_scope(std::move(scope));
 }
 
@@ -46,20 +45,16 @@ std::vector<TokenConfig> read_tokens(const TomlTable& api) {
   return tokens;
 }
 
-OidcGrant read_grant(const TomlTable& table, std::span<const OidcGrant> earlier_grants) {
+OidcGrant read_grant(const TomlTable& table) {
   const bool has_prefixes_claim = table.contains("prefixes_claim");
   if (has_prefixes_claim && table.get_string("prefixes_claim").empty())
     table.reject_value("prefixes_claim", "expected the name of a claim");
   const std::string claim = table.get_string("claim", "groups");
   const std::string value = table.get_string("value");
-  const auto index = std::ranges::count_if(earlier_grants, [&](const OidcGrant& grant) {
-    return grant.claim == claim && grant.value == value;
-  });
   return {.claim = claim,
           .value = value,
           .role = read_role(table),
-          .scope = read_scope(table, fmt::format("grant/{}/{}={}", index, claim, value),
-                              has_prefixes_claim),
+          .scope = read_scope(table, fmt::format("grant/{}={}", claim, value), has_prefixes_claim),
           .prefixes_claim = has_prefixes_claim ? table.get_string("prefixes_claim") : ""};
 }
 
@@ -79,7 +74,7 @@ OidcConfig read_oidc_config(const TomlTable& table) {
   config.session_lifetime =
       1s * table.get_integer("session_lifetime_s", 1, 7 * 24h / 1s, config.session_lifetime / 1s);
   for (const TomlTable& grant : table.get_tables("grants"))
-    config.grants.push_back(read_grant(grant, config.grants));
+    config.grants.push_back(read_grant(grant));
   if (config.grants.empty())
     table.reject_value("grants", "at least one [[api.oidc.grants]] table is required");
   return config;

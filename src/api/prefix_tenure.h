@@ -22,11 +22,16 @@ class PrefixTenureRecorder {
   void record_config(const ApiConfig& config);
 
  private:
+  using HolderPrefixes = std::map<std::string, std::vector<Prefix>>;
+
   void write_registers();
+  void write_register(const std::string& holder, const std::vector<Prefix>& prefixes,
+                      WallTime time);
 
   EventLoop& loop_;
   RegisterStore& registers_;
-  std::vector<std::pair<PrefixGrant, WallTime>> pending_grants_;  // With the time of their reload.
+  std::vector<std::pair<HolderPrefixes, WallTime>> pending_configs_;  // With their reload's time.
+  HolderPrefixes written_prefixes_;
   Timer retry_timer_;
 };
 

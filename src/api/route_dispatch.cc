@@ -59,7 +59,7 @@ void read_sign_outs(RegisterReplica& registers, std::function<void(Result<>)> on
   registers.refresh([on_done = std::move(on_done)](bool has_quorum) {
     if (has_quorum) return on_done({});
     on_done(make_error(ErrorCode::kUnavailable,
-                       "this manager reaches too few of its member's nodes to know whether the "
+                       "this manager reaches too few caught-up nodes to know whether the "
                        "session has ended; use another manager or a static token"));
   });
 }

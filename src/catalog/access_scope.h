@@ -19,7 +19,6 @@ inline constexpr size_t kMaxScopedTargetCount = 256;
 struct PrefixGrant {
   std::string holder;
   std::vector<Prefix> prefixes;
-  WallTime history_start_time;
 };
 
 // Since when a holder has had each prefix. They may be nested.

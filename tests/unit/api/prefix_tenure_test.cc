@@ -15,7 +15,7 @@ class PrefixTenureTest : public testing::Test {
     loop_.run_for(1min);
     scope_ = {.history_start_time = history_since};
     for (const std::string& prefix : prefixes) scope_.prefixes.push_back(*parse_prefix(prefix));
-    scope_.grants = {{"token/globex", scope_.prefixes, history_since}};
+    scope_.grants = {{"token/globex", scope_.prefixes}};
     recorder_.record_config({.tokens = {TokenConfig{{.scope = make_scope(scope_)}}}});
     const WallTime reload_time = loop_.wall_now();
     loop_.run_for(1min);
@@ -49,11 +49,35 @@ TEST_F(PrefixTenureTest, PrefixThatReturnsStartsAgain) {
   EXPECT_EQ(get_history_start("198.18.1.7"), return_time);
 }
 
-TEST_F(PrefixTenureTest, ChangedHistorySinceAppliesToAllPrefixes) {
+TEST_F(PrefixTenureTest, ChangedHistorySinceShowsNoPreviousHolder) {
   reload_token({"198.18.2.0/24"});
-  reload_token({"198.18.2.0/24", "198.18.1.0/24"});
+  const WallTime added_time = reload_token({"198.18.2.0/24", "198.18.1.0/24"});
+  reload_token({"198.18.2.0/24", "198.18.1.0/24"}, loop_.wall_now());
   reload_token({"198.18.2.0/24", "198.18.1.0/24"}, WallTime(1h));
-  EXPECT_EQ(get_history_start("198.18.1.7"), WallTime(1h));
+  EXPECT_EQ(get_history_start("198.18.2.7"), WallTime(1h));
+  EXPECT_EQ(get_history_start("198.18.1.7"), added_time);
+}
+
+TEST_F(PrefixTenureTest, ReplicaWithAnEarlierFileErasesNoHistory) {
+  reload_token({"198.18.2.0/24"});
+  const ApiConfig earlier_config{.tokens = {TokenConfig{{.scope = make_scope(scope_)}}}};
+  const WallTime added_time = reload_token({"198.18.2.0/24", "198.18.1.0/24"});
+  PrefixTenureRecorder(loop_, registers_).record_config(earlier_config);
+  EXPECT_EQ(get_history_start("198.18.1.7"), added_time);
+}
+
+TEST_F(PrefixTenureTest, RemovedGrantLeavesTheHistoryOfItsGroupsOtherGrant) {
+  const auto make_grant = [&](const char* text) {
+    scope_ = {.prefixes = {*parse_prefix(text)}};
+    scope_.grants = {{"grant/groups=globex", scope_.prefixes}};
+    return OidcGrant{.scope = make_scope(scope_)};
+  };
+  ApiConfig config{
+      .oidc = OidcConfig{.grants = {make_grant("198.18.1.0/24"), make_grant("198.18.2.0/24")}}};
+  recorder_.record_config(config);
+  config.oidc->grants.erase(config.oidc->grants.begin());
+  recorder_.record_config(config);
+  EXPECT_EQ(get_history_start("198.18.2.7"), WallTime());
 }
 
 TEST_F(PrefixTenureTest, ReplicaThatHasNotCaughtUpNeitherShowsNorRecordsAHistory) {
