@@ -66,7 +66,8 @@ def test_prefix_that_moves_to_a_token_hides_its_previous_holders_incidents(start
     first, second = managers = [lab.get_manager(VICTIM_ASN, index) for index in range(2)]
     wait_until(lambda: all(manager.get("/v1/status")["has_quorum"] for manager in managers))
     red = add_scoped_token(managers, "red", [RED_PREFIX])
-    own_id, other_id = (submit_alert(first, None, each).body["id"] for each in (VICTIM, BLUE_VICTIM))
+    own_id = submit_alert(first, None, VICTIM).body["id"]
+    other_id = submit_alert(first, None, BLUE_VICTIM).body["id"]
     for incident_id in own_id, other_id:
         assert first.request("DELETE", f"/v1/incidents/{incident_id}").status == 200
     config_file = Path(second.config_file)

@@ -88,7 +88,12 @@ TEST_F(ForwarderTest, QueueDelaysPacketsBetweenTheMirrorsAndLosesNone) {
   const auto departures = list_packets("victim", wire::DIRECTION_OUT, kTcpFlagSyn);
   ASSERT_EQ(departures.size(), arrivals.size());
   EXPECT_NEAR(departures.front().time_s - arrivals.front().time_s, 3, 0.05);
-  EXPECT_EQ(departures.front().spec.ttl, arrivals.front().spec.ttl - 1);
+  // The packets of one tick are shuffled.
+  const auto arrival = std::ranges::find_if(arrivals, [&](const MirroredPacket& packet) {
+    return packet.spec.tcp_sequence == departures.front().spec.tcp_sequence;
+  });
+  ASSERT_NE(arrival, arrivals.end());
+  EXPECT_EQ(departures.front().spec.ttl, arrival->spec.ttl - 1);
   EXPECT_EQ(departures.back().time_s, arrivals.back().time_s);
 }
 
