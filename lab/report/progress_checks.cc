@@ -192,7 +192,8 @@ class ProgressChecker {
   }
 
   // A member grants no lease while a replica is down that may hold the only copy of a revocation:
-  // its enforcer has restarted or lost all managers since, and one of the other disks was lost.
+  // one of the other disks was lost, and its enforcer has restarted, or has lost all managers since
+  // that loss.
   TimeSet find_catch_up_times() const {
     const FaultTimeline& faults = truth_.get_faults();
     const TimeSet isolated_times = make_time_set() - (faults.get_uptime(get_enforcer(entry_.asn)) &
@@ -205,8 +206,11 @@ class ProgressChecker {
             fault_times & make_time_set(outage.lower() - kRecoverySeconds, outage.upper()),
             -kNever);
       };
-      const double start_s =
-          std::max(find_first_time(disk_losses), find_first_time(isolated_times));
+      const double lost_s = find_first_time(disk_losses);
+      const double restart_s = find_first_time(
+          faults.get_fault_times(get_enforcer(entry_.asn), FaultEffect::kMemoryLost));
+      const double start_s = std::min(std::max(lost_s, restart_s),
+                                      find_first_time(isolated_times & make_time_set(lost_s)));
       times += make_time_set(start_s, outage.upper());
     }
     return times;
