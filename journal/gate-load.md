@@ -60,3 +60,9 @@ beside a real flood at this scale, but not at 15 or 30. The three new misses are
   with a header value of 400 pps is limited late or not at all.
 - With only `capacity_bps`, a new UDP service beside a UDP service on one port is still limited above the ceiling.
 - With the strict policy, the estimate of a rule's harm counts outside traffic at its normal rate.
+
+## A flood that bypasses the probes
+
+Fifteen listed schedules that had passed under the gate missed their deadlines with the fallback ceilings. In most, the victim's link and the flood's main
+entry had no probe, so the measured load was a small part of the true one, and passed for one within the budget. A member with an unprobed way in and an unprobed customer link therefore gets no fallback
+ceiling while its samples are partial, as before. That restores seven. A flood from another unprobed customer link is still underestimated: excluding those would turn the gate off wherever only the border has probes.

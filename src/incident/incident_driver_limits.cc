@@ -13,6 +13,22 @@
 namespace bifrost {
 namespace {
 
+// True if a flood can enter the member and reach a customer without passing a probe. What the
+// probes measure then has no upper bound, and cannot show that the victim is within its budget.
+bool may_bypass_probes(const SampleStream& stream, std::span<const Link> links) {
+  const auto has_unprobed_link = [&](bool is_customer) {
+    return std::ranges::any_of(links, [&](const Link& link) {
+      return !link.probe && (link.kind == wire::LINK_KIND_CUSTOMER) == is_customer;
+    });
+  };
+  const auto& rounds = stream.window.get_rounds();
+  return !rounds.empty() && rounds.back().result->get_samples().is_partial &&
+         has_unprobed_link(/*is_customer=*/true) && has_unprobed_link(/*is_customer=*/false);
+}
+
+}  // namespace
+namespace {
+
 // Half of the smallest entry that must be found.
 constexpr double kMinSoughtFraction = 0.005;
 // The reports of several members that arrive within this time share one plan.
@@ -180,7 +196,10 @@ bool IncidentDriver::reconcile_limits(const SampleStream* logged_stream) {
       has_complete_load};
   capacity_.has_recent_profile |= has_restarted_victim_probe(input, victim_);
   input.capacity.has_recent_profile = capacity_.has_recent_profile;
-  input.capacity.fallback_ceilings_pps = find_fallback_ceilings(input);
+  input.capacity.fallback_ceilings_pps =
+      profile_.normal.is_partial && may_bypass_probes(streams_.own, environment_.probes.get_links())
+          ? std::map<Vector, double>()
+          : find_fallback_ceilings(input);
   LimitPlan plan = plan_limits(input);
   has_harmful_rule_ =
       std::ranges::count(plan.proposals | std::views::values, wire::PROPOSAL_REASON_HARMFUL,
