@@ -80,14 +80,17 @@ TEST_F(DecisionsTest, EnforcersDiskAloneIsNoQuorum) {
 TEST_F(DecisionsTest, EnforcerThatWasCutOffFromAllReplicasIsNoQuorum) {
   start_member();
   for (const Replica& replica : replicas_) network_.disconnect(replica.node, enforcer_node_);
-  MemoryEventLog& log = restarted_logs_.emplace_back(loop_);
-  log.state = HistoryState::kPossiblyStale;
-  log.is_disk_verified = false;
-  restart_manager(0, log, {});
+  const auto restart_with_empty_disk = [this] {
+    MemoryEventLog& log = restarted_logs_.emplace_back(loop_);
+    log.state = HistoryState::kPossiblyStale;
+    log.is_disk_verified = false;
+    restart_manager(0, log, {});
+  };
+  restart_with_empty_disk();
   reconnect_manager(0);
   // Until its first lease, there is nothing that the replicas could have revoked.
   ASSERT_EQ(order_limit(), wire::LEASE_STATE_ACTIVE);
-  restart_manager(0, log, {});
+  restart_with_empty_disk();
   loop_.run_for(10s);
   reconnect_manager(0);
   EXPECT_EQ(order_limit("198.18.0.2"), wire::LEASE_STATE_AWAITING_APPROVAL);
