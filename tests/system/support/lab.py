@@ -154,9 +154,9 @@ class Lab:
         self.scenario_file = directory / "scenario.json"
         self._nodes = {}
         directory.mkdir(parents=True)
-        self.scenario_file.write_text(
-            json.dumps({"verdict_policy": get_verdict_policy(), **scenario})
-        )
+        if get_verdict_policy() == "strict":
+            scenario = {"verdict_policy": "strict", **scenario}
+        self.scenario_file.write_text(json.dumps(scenario))
 
     def start(self, *arguments):
         result = self._run_command("up", self.scenario_file, "--owner-pid", os.getpid(), *arguments)
