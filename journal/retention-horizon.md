@@ -17,4 +17,6 @@ The horizon follows the newest tombstone of an identifier, at most every 5 s. It
 that read, so every confirmed opening is either expired or listed. An opening counts with the later of its version and its wall time,
 because a client may choose an old version.
 
-**Limit:** An opening that was never confirmed, and that no quorum saw while 10,000 later identifiers were closed, counts as expired.
+While a replica may be ahead, the horizon [stays behind the newest 32,768 tombstones](bug-horizon-deletes-open-incident.md).
+
+**Limit:** An opening that was never confirmed, and that no quorum saw while later identifiers expired and left that many tombstones, counts as expired.

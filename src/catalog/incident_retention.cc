@@ -28,6 +28,18 @@ bool may_be_in_effect(const TargetEntry& entry, const std::set<Prefix>& open_des
   return open != open_destinations.end() && destination.contains(*open);
 }
 
+// Returns the version time of the newest tombstone that is in the older half of a full store, or 0.
+uint64_t find_evictable_time_us(const RegisterStore& registers) {
+  constexpr size_t kRecentTombstoneCount = kMaxTombstoneCount / 2;
+  std::vector<uint64_t> times_us;
+  for (const wire::Register& entry : registers.get_registers() | std::views::values) {
+    if (!entry.has_value()) times_us.push_back(entry.time_us());
+  }
+  if (times_us.size() <= kRecentTombstoneCount) return 0;
+  std::ranges::nth_element(times_us, times_us.begin() + kRecentTombstoneCount, std::greater<>{});
+  return times_us[kRecentTombstoneCount];
+}
+
 }  // namespace
 
 void IncidentRetention::delete_old_registers() {
@@ -91,6 +103,9 @@ void IncidentRetention::advance_horizon(uint64_t read_time_us) {
   const uint64_t expiry_time_us = catalog_.get_expiry_time_us();
   uint64_t time_us =
       std::min(expiry_time_us, std::max(read_time_us, kMinHorizonAgeUs) - kMinHorizonAgeUs);
+  // An unreachable replica may have an unconfirmed opening, which the horizon would expire.
+  if (log_.get_state() != HistoryState::kCurrent)
+    time_us = std::min(time_us, find_evictable_time_us(registers_));
   std::vector<std::pair<uint64_t, std::string_view>> retained;
   for (const auto& [id, record] : catalog_.get_all_records()) {
     if (record.alert && record.get_opening_time_us() <= time_us)

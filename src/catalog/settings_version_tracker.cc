@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "packet/filter_algebra.h"
+
 namespace bifrost {
 namespace {
 
@@ -34,6 +36,13 @@ wire::SettingsVersion SettingsVersionTracker::build_version(const IncidentRecord
         targets_.list_overlapping(RegisterKind::kRate, destination),
         targets_.list_enclosing(RegisterKind::kClose, destination)}) {
     for (const TargetEntry* setting : settings) {
+      // A member has one version for all vectors of a destination. A replica with a quorum raises
+      // it only for the target's traffic, and one without reports all that it has.
+      const TrafficFilter& scope = setting->target.filter;
+      if (has_quorum && !overlaps_target(scope, target.filter) &&
+          !intersects_by_vector(scope, target.filter)) {
+        continue;
+      }
       const auto previous = previous_times_us_.find(setting->key);
       time_us =
           std::max(time_us, previous == previous_times_us_.end() ? get_change_time_us(*setting)

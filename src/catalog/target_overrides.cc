@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "packet/filter_algebra.h"
 
@@ -20,14 +21,37 @@ bool replaces_override(const TargetEntry& later, const TargetEntry& earlier,
   TrafficFilter earlier_scope = earlier.target.filter;
   // A choice for all vectors cannot exclude one, so a later reset for one vector ends it.
   if (later.value.link_override().mode() == LinkOverride::MODE_AUTOMATIC &&
-      scope.destination == earlier_scope.destination && covers_target(earlier_scope, scope)) {
+      scope.destination == earlier_scope.destination && covers_target(earlier_scope, scope) &&
+      (scope.vector == earlier_scope.vector || overlaps_target(scope, filter))) {
     return true;
   }
   if (earlier_scope.destination.contains(filter.destination))
     earlier_scope.destination = filter.destination;
-  if (contains({filter.destination, earlier_scope.vector}, {filter.destination, filter.vector}))
+  if (earlier_scope.vector == wire::VECTOR_ANY ||
+      (scope.vector != earlier_scope.vector && intersects_as_wider(earlier_scope, filter))) {
     earlier_scope.vector = filter.vector;
-  return contains(scope, earlier_scope);
+  }
+  return covers_target(scope, earlier_scope);
+}
+
+// Of a separate incident with a wider vector, only a lift applies to `filter`, and only on a link
+// for which `filter` has no choice of its own.
+void remove_wider_vector_overrides(const TrafficFilter& filter, TargetTable::Entries& effective) {
+  std::set<decltype(get_link_key({}))> overridden_links;
+  for (const TargetEntry* setting : effective) {
+    const LinkOverride& choice = setting->value.link_override();
+    if (choice.mode() != LinkOverride::MODE_AUTOMATIC &&
+        covers_target(setting->target.filter, filter)) {
+      overridden_links.insert(get_link_key(choice));
+    }
+  }
+  std::erase_if(effective, [&](const TargetEntry* setting) {
+    const TrafficFilter& scope = setting->target.filter;
+    const LinkOverride& choice = setting->value.link_override();
+    return !overlaps_target(scope, filter) && intersects_as_wider(scope, filter) &&
+           (choice.mode() != LinkOverride::MODE_LIFTED ||
+            overridden_links.contains(get_link_key(choice)));
+  });
 }
 
 LinkOverride get_scoped_choice(const TargetEntry& setting) {
@@ -50,6 +74,7 @@ TargetTable::Entries list_effective_overrides(const TrafficFilter& filter,
     });
     effective.push_back(setting);
   }
+  remove_wider_vector_overrides(filter, effective);
   return effective;
 }
 

@@ -21,6 +21,31 @@ tl::unexpected<Error> make_changed_error(const IncidentRecord& incident) {
                     incident.id);
 }
 
+bool is_superseded(const IncidentStore& store, const IncidentRecord& record,
+                   const IncidentStore::Change& change) {
+  const TargetEntry* close =
+      store.get_catalog().get_target_table().find_close(record.get_target_key());
+  return (close != nullptr && change.version <= close->version) || store.is_outdated(change);
+}
+
+// Fails if a later setting or close has replaced `change`, which is applied. An incident that has
+// merged with its record since then does not replace it.
+Result<> check_setting_in_force(const IncidentStore& store, const IncidentStore::Change& change) {
+  const IncidentCatalog& catalog = store.get_catalog();
+  const wire::IncidentEvent& setting = change.event.incident();
+  const IncidentRecord* record = catalog.find_record(setting.incident_id());
+  if (record == nullptr) return {};
+  std::optional<double> pps;
+  if (setting.has_tolerated_pps()) pps = setting.tolerated_pps();
+  if ((record->closure && change.version < record->closure->version) ||
+      is_superseded(store, *record, change) ||
+      (!setting.has_link_override() &&
+       catalog.has_conflicting_rate(*record, change.version, pps, false))) {
+    return make_changed_error(*record);
+  }
+  return {};
+}
+
 bool is_first_manager(const Roster& roster, const NodeId& node) {
   const Member* member = roster.find_member(node.asn);
   return member != nullptr && !member->managers.empty() &&
@@ -186,9 +211,8 @@ Result<IncidentStore::Change> IncidentService::prepare_setting(const std::string
   IncidentStore::Change change = store_.prepare_change(
       std::move(setting), actor, version ? *version : store_.create_version());
   // The client did not see this primary, or the close that preceded its alert.
-  const TargetEntry* close = catalog_.get_target_table().find_close(incident->get_target_key());
   if (change.version.time_us < incident->settings_time_us ||
-      (close != nullptr && change.version <= close->version) || store_.is_outdated(change)) {
+      is_superseded(store_, *incident, change)) {
     return make_changed_error(*incident);
   }
   return change;
@@ -198,15 +222,13 @@ Result<IncidentStore::Change> IncidentService::prepare_setting(const std::string
 void IncidentService::change_setting(const std::string& id, const wire::IncidentEvent& setting,
                                      const std::string& actor, ChangeCallback on_done,
                                      std::optional<Version> version) {
-  const Result<> result =
-      prepare_setting(id, setting, actor, version).map([this](IncidentStore::Change change) {
-        store_.apply_change(std::move(change));
-      });
-  if (!result || !version || !on_done) return reply_to_change(result, id, std::move(on_done));
-  reply_to_change(result, id, [=, this](Result<IncidentChange> change) {
-    const auto repeat = prepare_setting(id, setting, actor, version);
-    if (!repeat && repeat.error().code == ErrorCode::kConflict)
-      change = tl::unexpected(repeat.error());
+  const Result<IncidentStore::Change> prepared = prepare_setting(id, setting, actor, version);
+  if (!prepared) return reply_to_change(tl::unexpected(prepared.error()), id, std::move(on_done));
+  store_.apply_change(*prepared);
+  if (!version || !on_done) return reply_to_change({}, id, std::move(on_done));
+  reply_to_change({}, id, [this, applied = *prepared, on_done](Result<IncidentChange> change) {
+    if (const Result<> result = check_setting_in_force(store_, applied); !result)
+      change = tl::unexpected(result.error());
     on_done(std::move(change));
   });
 }

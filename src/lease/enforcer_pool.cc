@@ -246,7 +246,11 @@ void EnforcerPool::merge_decisions(Enforcer& enforcer, const wire::EnforcerStatu
     }
   }
   enforcer.view.may_lack_decisions = status.may_lack_decisions();
-  enforcer.has_sent_complete_decisions |= !status.may_lack_decisions();
+  if (!status.may_lack_decisions() && !std::exchange(enforcer.has_sent_complete_decisions, true) &&
+      std::ranges::all_of(enforcers_ | std::views::values,
+                          &Enforcer::has_sent_complete_decisions)) {
+    callbacks_.on_complete_decisions();
+  }
   if (is_whole_table) schedule_history(enforcer);
 }
 

@@ -40,6 +40,8 @@ class EnforcerPool {
     // An enforcer has passed on a decision that this replica lacked. `is_new` is false for one
     // from its whole table.
     std::function<void(const wire::Decision& decision, bool is_new)> on_decision;
+    // Each enforcer has now sent a table with all decisions.
+    std::function<void()> on_complete_decisions;
     std::function<size_t()> get_replica_count;
     std::function<wire::DecisionHistory()> get_history;  // Of the event log alone.
   };

@@ -63,6 +63,7 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
               },
           .on_decision = [this](const wire::Decision& decision,
                                 bool is_new) { decisions_->expect_decision(decision, is_new); },
+          .on_complete_decisions = [this] { on_complete_decisions_(); },
           .get_replica_count = [this] { return get_replica_count(); },
           .get_history = [this] { return get_history(); }});
   enforcers_->set_hold_duration(policy_.revocation_hold);

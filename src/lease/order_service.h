@@ -50,6 +50,10 @@ class OrderService {
   void set_report_handler(std::function<void(const std::optional<Prefix>& prefix)> handler) {
     on_report_change_ = std::move(handler);
   }
+  // `handler` runs once this replica has received all decisions from each enforcer.
+  void set_complete_decisions_handler(std::function<void()> handler) {
+    on_complete_decisions_ = std::move(handler);
+  }
   // For the instant `age` ago. Empty when no enforcer is connected.
   std::string create_nonce(Asn requester, Duration age) const;
 
@@ -99,6 +103,7 @@ class OrderService {
   MergeIndex merges_;
   RedundantGrantIndex redundant_grants_;
   SettingsVersionTable sent_settings_versions_;  // Since the latest connection of an enforcer.
+  std::function<void()> on_complete_decisions_ = [] {};
   std::unique_ptr<EnforcerPool> enforcers_;
   std::unique_ptr<LeaseAuditor> auditor_;
   std::unique_ptr<LimitHandler> limits_;

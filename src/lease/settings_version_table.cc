@@ -41,7 +41,9 @@ void set_settings_version(Asn requester, const wire::SettingsVersion& version,
 wire::LeaseStatus mark_outdated(wire::LeaseStatus refusal) {
   refusal.set_refusal(wire::REFUSAL_STALE_NONCE);
   refusal.set_cause(wire::CAUSE_OUTDATED_SETTINGS);
-  refusal.set_detail("another replica of the requester has later settings for the destination");
+  refusal.set_detail(
+      "another replica of the requester has later settings for the destination; start that "
+      "replica, or close the incident and alert again");
   return refusal;
 }
 

@@ -58,6 +58,13 @@ Manager::Manager(const ManagerEnvironment& environment, std::vector<Link> links,
   delegation_.get_surveys().set_handler(
       std::bind_front(&QueryResponder::handle_surveys, &responder_));
   orders_.set_report_handler(std::bind_front(&CountPublisher::handle_lease_change, &publisher_));
+  orders_.set_complete_decisions_handler([this] {
+    if (log_.is_verified()) return;
+    // The imported decisions must reach the disk first.
+    std::ignore = registers_.write({}, {}, [this](const Result<WriteOutcome>& outcome) {
+      if (outcome) log_.mark_verified();
+    });
+  });
   log_.set_commit_handler([this] { registers_.start_write(); });
   probes_.set_alert_handler(std::bind_front(&Manager::handle_flood_alert, this));
   // A new roster changes the links too.

@@ -40,6 +40,8 @@ class ReplicatedLog final : public EventLog {
   uint64_t get_checkpoint_time() const override { return local_log_.get_checkpoint_time(); }
   bool has_caught_up() const override { return has_caught_up_; }
   bool is_verified() const override { return was_verified_ || has_caught_up_; }
+  // Makes is_verified() true in later processes, for a disk that has all lease decisions.
+  void mark_verified() { local_log_.mark_verified(); }
 
   // See LocalLog.
   void write_registers(RegisterUpdate update, std::function<void(const Result<>&)> on_done) {

@@ -25,6 +25,12 @@ class NestedVectorsTest : public IncidentTest {
     ASSERT_NE(submit_alert(other).value().incident.id, id_);
     expect_limits_throughout({}, 15s);
   }
+
+  // Returns the overrides that the driver of the incident `id` applies.
+  std::vector<LinkOverride> list_driver_overrides(const std::string& id) {
+    const IncidentCatalog& catalog = get_service().get_catalog();
+    return catalog.get_target_overrides(*catalog.find_record(id));
+  }
 };
 
 TEST_F(NestedVectorsTest, UdpRuleSparesLinkThatIsLiftedForDnsResponses) {
@@ -35,6 +41,36 @@ TEST_F(NestedVectorsTest, UdpRuleSparesLinkThatIsLiftedForDnsResponses) {
 TEST_F(NestedVectorsTest, DnsRuleSparesLinkThatIsLiftedForUdp) {
   expect_lift_to_spare_link(make_vector_alert(wire::VECTOR_UDP),
                             make_vector_alert(wire::VECTOR_DNS_RESPONSE));
+}
+
+TEST_F(NestedVectorsTest, UdpOverrideReplacesNoOverrideOfDnsIncident) {
+  start_alliance();
+  open_incident(make_vector_alert(wire::VECTOR_DNS_RESPONSE));
+  const std::string dns_id = id_;
+  open_incident(make_vector_alert(wire::VECTOR_UDP));
+  const std::string udp_id = id_;
+  for (const auto dns_mode : {LinkOverride::MODE_PINNED, LinkOverride::MODE_LIFTED}) {
+    id_ = dns_id;
+    override_link("c-edge", dns_mode, 100);
+    id_ = udp_id;
+    for (const auto udp_mode : {LinkOverride::MODE_PINNED, LinkOverride::MODE_ORDERED,
+                                LinkOverride::MODE_LIFTED, LinkOverride::MODE_AUTOMATIC}) {
+      override_link("c-edge", udp_mode, 5000);
+      const std::vector<LinkOverride> overrides = list_driver_overrides(dns_id);
+      ASSERT_EQ(overrides.size(), 1) << udp_mode;
+      EXPECT_EQ(overrides.front().mode(), dns_mode) << udp_mode;
+      EXPECT_EQ(overrides.front().rate_pps(), 100) << udp_mode;
+    }
+  }
+}
+
+TEST_F(NestedVectorsTest, UdpPinSetsNoRateOfDnsIncident) {
+  start_alliance();
+  open_incident(make_vector_alert(wire::VECTOR_DNS_RESPONSE));
+  const std::string dns_id = id_;
+  open_incident(make_vector_alert(wire::VECTOR_UDP));
+  override_link("c-edge", LinkOverride::MODE_PINNED, 5000);
+  EXPECT_EQ(list_driver_overrides(dns_id).size(), 0);
 }
 
 TEST_F(NestedVectorsTest, UdpRulePassesLaterRateOfDnsResponses) {

@@ -105,6 +105,37 @@ TEST_F(PartitionedDriverTest, LimitsNewEntryWhileItLacksNoSetting) {
   EXPECT_EQ(get_limited_links(), (Names{"c-edge", "d-edge"}));
 }
 
+TEST_F(PartitionedDriverTest, LimitsNewEntryWhileItLacksOnlyTheCloseOfAnotherVector) {
+  Alert icmp_alert = make_alert();
+  icmp_alert.filter.vector = wire::VECTOR_ICMP;
+  open_incident(icmp_alert);
+  const std::string icmp_id = id_;
+  add_flow(kFromD, 2000);
+  start_partitioned_flood();
+  ASSERT_NE(std::exchange(id_, icmp_id), icmp_id);
+  ASSERT_TRUE(close_incident());
+  run_for(30s);
+  kill_manager('a', 0);
+  add_flow(kFromD2, 2000);
+  run_for(15s);
+  EXPECT_EQ(get_limited_links(), (Names{"c-edge", "d-edge", "d-edge2"}));
+}
+
+TEST_F(PartitionedDriverTest, KnownIssueMissedRatePreventsNewLimitUntilTheIncidentIsReopened) {
+  start_partitioned_flood();
+  set_tolerated_pps(70);
+  run_for(5s);
+  kill_manager('a', 0);
+  add_flow(kFromD, 2000);
+  run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links().size(), 2), "get_limited_links");
+  ASSERT_TRUE(close_incident(1));
+  run_for(1s);
+  ASSERT_TRUE(submit_alert(make_alert(), 1));
+  run_for(15s);
+  EXPECT_EQ(get_limited_links(), (Names{"c-edge", "d-edge"}));
+}
+
 TEST_F(PartitionedDriverTest, LiftOfClosedIncidentWithdrawsNoLaterLimit) {
   add_flow(kFromC, 2000);
   open_incident();

@@ -122,6 +122,37 @@ TEST_F(RetentionTest, NeitherReplayNorOldDiskRestoresAnIdentifierWhoseTombstones
             nullptr);
 }
 
+TEST_F(RetentionTest, OpeningOfUnreachableReplicaOutlastsLaterExpiries) {
+  wire::IncidentEvent opening;
+  opening.set_incident_id("partitioned");
+  *opening.mutable_opened()->mutable_filter() = to_wire(TrafficFilter{*parse_prefix("192.0.2.1")});
+  const IncidentStore::Change change =
+      process_->store.prepare_change(opening, "test", process_->registers.create_version());
+  process_->log.state = HistoryState::kPossiblyStale;
+  add_closed_records(kMaxClosedRecordCount + 3000);
+  loop_.run_for(30s);
+  for (const RegisterWrite& write : change.writes)
+    process_->registers.merge_register(change.version, write);
+  process_->log.state = HistoryState::kCurrent;
+  loop_.run_for(30s);
+  process_->store.delete_old_registers();
+  EXPECT_GT(get_catalog().get_horizon_time_us(), change.version.time_us);
+  EXPECT_NE(get_catalog().find_record("partitioned"), nullptr);
+}
+
+TEST_F(RetentionTest, HorizonCoversEvictedTombstonesWhileAReplicaIsUnreachable) {
+  process_->log.state = HistoryState::kPossiblyStale;
+  const std::string expired_id = open_record();
+  loop_.run_for(10ms);
+  const auto old_registers = disk_.registers;
+  close_records({expired_id});
+  add_closed_records(kEvictingIdCount);
+  ASSERT_FALSE(disk_.registers.contains(kIncidentKeyPrefix + expired_id + "/opening"));
+  for (const auto& [key, entry] : old_registers)
+    process_->registers.merge_register(get_version(entry), {key, entry.value()});
+  EXPECT_EQ(get_catalog().get_open_records().size(), 0);
+}
+
 TEST_F(RetentionTest, OtherTargetsEvictNoSilence) {
   close_records({open_record()}, 86'400);
   add_closed_records(kEvictingIdCount);

@@ -118,6 +118,19 @@ TEST_F(RetriedChangeTest, ChangeThatLosesDuringItsConfirmationIsAConflict) {
   EXPECT_EQ(result.error().code, ErrorCode::kConflict);
 }
 
+TEST_F(RetriedChangeTest, PrefixAlertDuringConfirmationIsNoConflict) {
+  open_incident();
+  const Version version = read_version();
+  run_for(10ms);
+  EXPECT_TRUE(wait_for_change([&](auto on_done) {
+    get_service().set_tolerated_rate(id_, {50}, "test", std::move(on_done), version);
+    get_service().submit_alert(make_alert("198.18.0.0/24"), [](const auto&) {});
+  }));
+  const IncidentCatalog& catalog = get_service().get_catalog();
+  ASSERT_NE(catalog.find_primary(id_)->id, id_);
+  EXPECT_EQ(catalog.get_tolerated_rates(*catalog.find_record(id_)).rate, PacketRate{50});
+}
+
 TEST_F(RetriedChangeTest, AlertThatIsReplicatedLatePostponesTheIdleClose) {
   open_incident();
   run_for(13min);
