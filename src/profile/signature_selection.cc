@@ -68,9 +68,10 @@ std::optional<TrafficFilter> find_fragment_signature(const VectorTraffic& traffi
 }
 
 // Without normal packets the search proposes the whole vector, which includes any clients that the
-// profile has missed. Clients do not share one source port, as reflectors do.
+// profile has missed. Clients do not share one source port, as reflectors do. A flood from many
+// ports keeps the whole vector, because its ports would exhaust the signatures.
 std::optional<TrafficFilter> find_shared_source_port(const VectorTraffic& traffic) {
-  constexpr double kMinPortFraction = 0.1;
+  constexpr double kMinPortFraction = 0.4;
   TrafficFilter signature = traffic.plain.filter;
   if (traffic.get_unseen_pps() == 0 || signature.source_port ||
       !signature.pattern.source_ports.empty() || !has_ports(signature.vector) ||

@@ -55,5 +55,22 @@ TEST_F(BusyVictimLinkTest, ReflectionsOnEvictedHostsGetRulesOnTheirPort) {
   for (const Rule& rule : get_rules()) EXPECT_EQ(rule.match.filter.source_port, 123);
 }
 
+TEST_F(BusyVictimLinkTest, FloodsFromSeveralSourcePortsAreLimited) {
+  start_busy_alliance();
+  std::vector<const Flow*> floods;
+  for (int index = 0; index < kVictimCount; ++index) {
+    for (int port_index = 0; port_index < 2 + index; ++port_index) {
+      Flow& flood = add_udp_flow(kFromB, 2000, index);
+      flood.spec.source_port = 3000 + 777 * port_index;
+      if (port_index == 0 || port_index == 1 + index) floods.push_back(&flood);
+    }
+  }
+  run_for(2s);
+  alert_victims();
+  run_for(5s);
+  for (const Flow* flood : floods)
+    EXPECT_LT(measure_delivered_pps(*flood, 500ms), 0.1 * flood->pps);
+}
+
 }  // namespace
 }  // namespace bifrost
