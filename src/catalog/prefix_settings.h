@@ -28,6 +28,9 @@ struct CapacityScope {
   // What their rules drop.
   PacketRate dropped_rate;
   BitRate dropped_line_rate;
+  // The part of the targets with an overlapping destination and a disjoint filter.
+  PacketRate destination_dropped_rate;
+  BitRate destination_dropped_line_rate;
 };
 
 struct PrefixSettings {

@@ -10,6 +10,13 @@ namespace {
 // The alerts of an aggregate justify the prefix rules of its first rounds.
 constexpr Duration kNewAggregateAge = 4s;
 
+// True for filters like one on a source port and one on a destination port: they have common
+// packets, but may as well match two disjoint floods.
+bool overlaps_partly(const TrafficFilter& first, const TrafficFilter& second) {
+  return first.destination == second.destination && first.vector == second.vector &&
+         !contains(first, second) && !contains(second, first);
+}
+
 }  // namespace
 
 const IncidentReplica* TargetSettingsBuilder::find_replica(const std::string& id) const {
@@ -116,17 +123,22 @@ std::optional<CapacityScope> TargetSettingsBuilder::build_capacity_scope(
   if (!prefix) return std::nullopt;
   CapacityScope scope{*prefix};
   for (const IncidentRecord* other : catalog_.get_targets()) {
-    if (!prefix->contains(other->filter.destination) ||
-        intersects_by_vector(other->filter, target.filter))
-      continue;
+    if (!prefix->contains(other->filter.destination)) continue;
+    const bool is_disjoint = !intersects_by_vector(other->filter, target.filter);
+    if (!is_disjoint && !overlaps_partly(other->filter, target.filter)) continue;
     scope.has_other_targets = true;
     const IncidentReplica* replica = find_replica(other->id);
     if (replica == nullptr) continue;
     const wire::IncidentFindings& findings = replica->get_reported_findings();
     const PacketRate rate{std::max(0.0, findings.offered_pps() - findings.delivered_pps())};
     const BitRate bit_rate{std::max(0.0, findings.offered_bps() - findings.delivered_bps())};
+    const BitRate line_rate = compute_line_rate(rate, bit_rate);
     scope.dropped_rate.pps += rate.pps;
-    scope.dropped_line_rate.bps += compute_line_rate(rate, bit_rate).bps;
+    scope.dropped_line_rate.bps += line_rate.bps;
+    if (is_disjoint && other->filter.destination.overlaps(target.filter.destination)) {
+      scope.destination_dropped_rate.pps += rate.pps;
+      scope.destination_dropped_line_rate.bps += line_rate.bps;
+    }
   }
   return scope;
 }

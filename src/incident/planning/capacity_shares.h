@@ -19,6 +19,8 @@ struct VictimLoad {
   // With the gate, by a group's filter: the latest time at which the load was not within its
   // budget.
   std::map<TrafficFilter, TimePoint> overload_times;
+  // The same with LoadScope::kNewRule. Another host's drops keep a rule, but justify no new one.
+  std::map<TrafficFilter, TimePoint> new_rule_overload_times;
   // With the gate: the victim is within its budget if no link grows by more than these have.
   std::set<LimitKey> crowded_links;
   // What the victim receives from the groups and links that need no rule.

@@ -208,11 +208,11 @@ std::vector<LoadSnapshot> measure_load_snapshots(const PlanInput& input,
 }
 
 TimePoint find_overload_time(const VictimCapacity& capacity, std::span<const TrafficGroup> groups,
-                             std::span<const LoadSnapshot> snapshots, size_t index,
+                             std::span<const LoadSnapshot> snapshots, size_t index, LoadScope scope,
                              double client_growth) {
   const auto snapshot = std::ranges::find_if(snapshots, [&](const LoadSnapshot& each) {
-    return !is_within_budget(get_budget_fraction(capacity, groups, each.rates, index,
-                                                 LoadScope::kOffered, client_growth));
+    return !is_within_budget(
+        get_budget_fraction(capacity, groups, each.rates, index, scope, client_growth));
   });
   return snapshot == snapshots.end() ? TimePoint::min() : snapshot->time;
 }

@@ -17,9 +17,9 @@ std::vector<LoadSnapshot> measure_load_snapshots(const PlanInput& input,
                                                  const SampleStream& stream);
 
 // Returns the time of the newest of `snapshots` at which the group at `index` is not within its
-// budget, or TimePoint::min(). `client_growth` is that of get_budget_fraction().
+// budget, or TimePoint::min(). `scope` and `client_growth` are those of get_budget_fraction().
 TimePoint find_overload_time(const VictimCapacity& capacity, std::span<const TrafficGroup> groups,
-                             std::span<const LoadSnapshot> snapshots, size_t index,
+                             std::span<const LoadSnapshot> snapshots, size_t index, LoadScope scope,
                              double client_growth = 1);
 
 // Returns `fallback_ceilings_pps` of `input.capacity`, completed with the entries' ceilings.

@@ -41,7 +41,7 @@ std::vector<size_t> list_spared_groups(const WeightedSamples& samples,
   std::vector<size_t> indexes;
   for (size_t index = 0; index < groups.size(); ++index) {
     if (!groups[index].ceiling_pps ||
-        is_within_budget(get_budget_fraction(capacity, groups, rates, index, LoadScope::kOffered)))
+        is_within_budget(get_budget_fraction(capacity, groups, rates, index, LoadScope::kNewRule)))
       indexes.push_back(index);
   }
   return indexes;

@@ -63,6 +63,8 @@ std::optional<OutsideTraffic> SharedCapacity::measure_scope(
     measured.traffic = measure_outside_traffic(traffic, filter, now);
   }
   measured.traffic.dropped = {scope->dropped_rate.pps, scope->dropped_line_rate.bps};
+  measured.traffic.destination_dropped = {scope->destination_dropped_rate.pps,
+                                          scope->destination_dropped_line_rate.bps};
   measured.traffic.has_targets = scope->has_other_targets;
   return measured.traffic;
 }

@@ -31,10 +31,11 @@ bool exceeds_service_capacity(const PlanInput& input, size_t group_index) {
 
 // Returns the latest time at which the load called for a rule for `group` on `link`.
 TimePoint get_overload_time(const PlanInput& input, const TrafficGroup& group,
-                            const DirectedLink& link) {
+                            const DirectedLink& link, bool has_rule) {
   if (input.load.crowded_links.contains({link, group.filter})) return TimePoint::min();
-  const auto time = input.load.overload_times.find(group.filter);
-  return time == input.load.overload_times.end() ? TimePoint::max() : time->second;
+  const auto& times = has_rule ? input.load.overload_times : input.load.new_rule_overload_times;
+  const auto time = times.find(group.filter);
+  return time == times.end() ? TimePoint::max() : time->second;
 }
 
 }  // namespace
@@ -45,8 +46,9 @@ TimePoint find_renewable_time(const PlanInput& input, const TrafficGroup& group,
   const bool may_fail_handshakes =
       group.uses_handshakes || (group.filter.vector == wire::VECTOR_TCP_SYN &&
                                 input.streams.front()->missing_outcome_duration > 0s);
-  return input.has_complete_load && !may_fail_handshakes ? get_overload_time(input, group, link)
-                                                         : TimePoint::max();
+  return input.has_complete_load && !may_fail_handshakes
+             ? get_overload_time(input, group, link, true)
+             : TimePoint::max();
 }
 
 LimitDecision apply_verdict_policy(const PlanInput& input, const SampleStream& stream,
@@ -64,8 +66,10 @@ LimitDecision apply_verdict_policy(const PlanInput& input, const SampleStream& s
       stream.source != SampleSource::kHistory &&
       !(is_gated && (has_unanswered_surplus(input, link, own - own_groups.begin()) ||
                      exceeds_service_capacity(input, own - own_groups.begin())));
+  const bool has_rule = input.leases.has_held_lease({link, decision.filter});
   // An overload that ended before the samples were taken is no reason to limit them.
-  const bool is_spared = get_overload_time(input, group, link) < sample_time - kMaxSampledDuration;
+  const bool is_spared =
+      get_overload_time(input, group, link, has_rule) < sample_time - kMaxSampledDuration;
   if (may_be_crowd && is_spared) {
     decision.verdict = wire::VERDICT_LEGITIMATE;
     decision.reason = wire::VERDICT_REASON_OUTSIDE_SIGNATURE;

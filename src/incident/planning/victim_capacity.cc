@@ -12,6 +12,11 @@ TrafficRate get_vector_rate(const std::map<Vector, TrafficRate>& rates, Vector v
   return rate == rates.end() ? TrafficRate{} : rate->second;
 }
 
+TrafficRate get_dropped_rate(const OutsideTraffic& outside, LoadScope scope) {
+  if (scope == LoadScope::kOffered) return outside.dropped;
+  return scope == LoadScope::kNewRule ? outside.destination_dropped : TrafficRate{};
+}
+
 // Returns `rate` in packets of the mean size of `normal`, if those are more.
 double get_equivalent_pps(TrafficRate rate, TrafficRate normal) {
   return std::max(rate.pps, normal.pps > 0 ? rate.line_bps * normal.pps / normal.line_bps : 0);
@@ -106,7 +111,7 @@ double VictimCapacity::get_outside_line_bps(LoadScope scope) const {
                     get_vector_rate(outside->normal_rates, wire::VECTOR_ANY).line_bps);
   }
   return get_vector_rate(outside->delivered_rates, wire::VECTOR_ANY).line_bps +
-         (scope == LoadScope::kOffered ? outside->dropped.line_bps : 0);
+         get_dropped_rate(*outside, scope).line_bps;
 }
 
 double VictimCapacity::get_outside_pps(Vector vector, LoadScope scope) const {
@@ -121,7 +126,7 @@ double VictimCapacity::get_outside_pps(Vector vector, LoadScope scope) const {
   const double other_flood_pps = sum_other_vectors(outside->delivered_rates) -
                                  2 * sum_other_vectors(outside->normal_rates) - kCeilingMarginPps;
   return get_vector_rate(outside->delivered_rates, vector).pps + std::max(0.0, other_flood_pps) +
-         (scope == LoadScope::kOffered ? outside->dropped.pps : 0);
+         get_dropped_rate(*outside, scope).pps;
 }
 
 std::optional<double> VictimCapacity::get_line_fraction(TrafficRate rate, LoadScope scope) const {
@@ -142,11 +147,17 @@ void VictimCapacity::apply_profile(const VictimProfile& profile, const TrafficFi
   normal_rates.clear();
   background_rates.clear();
   std::map<std::optional<uint16_t>, double> udp_port_pps;
+  double udp_pps = 0;
+  // A flood loads a service whichever sources and source ports its clients have.
+  TrafficFilter service_filter = filter;
+  service_filter.source_port.reset();
+  service_filter.pattern.excluded_sources.clear();
   for (const ObservedPacket& packet : profile.normal.packets) {
-    const bool is_matched = packet.fits(filter);
-    add_packet_rate(packet, is_matched ? normal_rates : background_rates);
-    if (is_matched && matches_vector(packet.input, wire::VECTOR_UDP))
+    add_packet_rate(packet, packet.fits(filter) ? normal_rates : background_rates);
+    if (packet.fits(service_filter) && matches_vector(packet.input, wire::VECTOR_UDP)) {
       udp_port_pps[packet.input.get_destination_port()] += packet.weight_pps;
+      udp_pps += packet.weight_pps;
+    }
   }
   background = get_vector_rate(background_rates, wire::VECTOR_ANY);
   fallback_ceilings_pps.clear();
@@ -155,9 +166,8 @@ void VictimCapacity::apply_profile(const VictimProfile& profile, const TrafficFi
     for (int vector = 0; vector < wire::Vector_ARRAYSIZE; ++vector)
       fallback_ceilings_pps[static_cast<Vector>(vector)] = (*profile.normal.ceilings_pps)[vector];
   }
-  has_udp_service = std::ranges::any_of(udp_port_pps, [&](const auto& element) {
-    return 2 * element.second > normal_rates.at(wire::VECTOR_UDP).pps;
-  });
+  has_udp_service = std::ranges::any_of(
+      udp_port_pps, [&](const auto& element) { return 2 * element.second > udp_pps; });
 }
 
 std::vector<TrafficRate> measure_group_rates(std::span<const TrafficGroup> groups,

@@ -34,16 +34,18 @@ void add_packet_rate(const ObservedPacket& packet, RatesByVector& rates);
 struct OutsideTraffic {
   RatesByVector normal_rates;
   RatesByVector delivered_rates;
-  TrafficRate dropped;       // By the rules of other incidents.
-  TrafficRate prefix_rate;   // All that the prefix receives, with the incident's traffic.
-  bool has_targets = false;  // Other incidents may limit it.
+  TrafficRate dropped;              // By the rules of other incidents.
+  TrafficRate destination_dropped;  // The part of `dropped` that counts for a new rule.
+  TrafficRate prefix_rate;          // All that the prefix receives, with the incident's traffic.
+  bool has_targets = false;         // Other incidents may limit it.
 };
 
 // What a load includes of the outside traffic.
 enum class LoadScope : uint8_t {
   kNormal,     // Its normal rate.
   kDelivered,  // What the prefix receives now.
-  kOffered,    // That, and what rules drop.
+  kNewRule,    // That, and what disjoint incidents of the same destination drop.
+  kOffered,    // What it receives, and what all rules drop.
 };
 
 struct VictimCapacity {

@@ -155,8 +155,8 @@ void find_crowded_links(const PlanInput& input, size_t index, const LinkLoads& l
   // If the whole load fits, no link needs a rule. SYNs also grow because a flood makes clients
   // retransmit.
   if (group.plain_filter.vector != wire::VECTOR_TCP_SYN && own_growth > 1 &&
-      find_overload_time(input.capacity, groups, snapshots, index, own_growth) <
-          input.now - kRetentionWindow) {
+      find_overload_time(input.capacity, groups, snapshots, index, LoadScope::kOffered,
+                         own_growth) < input.now - kRetentionWindow) {
     for (const DirectedLink& link : loads | std::views::keys)
       load.crowded_links.insert({link, group.filter});
     return;
@@ -243,16 +243,20 @@ void measure_unlimited_traffic(const PlanInput& input, VictimLoad& load) {
   }
 }
 
-// Sets `overload_times` and `crowded_links`.
+// Sets `overload_times`, `new_rule_overload_times` and `crowded_links`.
 void evaluate_gate(const PlanInput& input, VictimLoad& load) {
   for (const SampleStream* stream : input.streams) {
     const std::vector<TrafficGroup>& groups = stream->found_groups;
     const std::vector<LoadSnapshot> snapshots = measure_load_snapshots(input, *stream);
     for (size_t index = 0; index < groups.size() && !snapshots.empty(); ++index) {
       if (groups[index].is_proven) continue;
-      const TimePoint time = find_overload_time(input.capacity, groups, snapshots, index);
-      TimePoint& latest = load.overload_times.try_emplace(groups[index].filter, time).first->second;
-      latest = std::max(latest, time);
+      const auto record_overload = [&](std::map<TrafficFilter, TimePoint>& times, LoadScope scope) {
+        const TimePoint time = find_overload_time(input.capacity, groups, snapshots, index, scope);
+        TimePoint& latest = times.try_emplace(groups[index].filter, time).first->second;
+        latest = std::max(latest, time);
+      };
+      record_overload(load.overload_times, LoadScope::kOffered);
+      record_overload(load.new_rule_overload_times, LoadScope::kNewRule);
       const auto loads = load.link_loads.find(groups[index].filter);
       if (stream != input.streams.front() || loads == load.link_loads.end()) continue;
       find_crowded_links(input, index, loads->second, snapshots, load);

@@ -1,4 +1,6 @@
 // The load that the gate compares with the budget, through whole incidents.
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -59,6 +61,70 @@ TEST_F(GateLoadTest, TwoVectorsThatFillTheLinkTogetherStayLimited) {
   ASSERT_TRUE(submit_alert(make_vector_alert(wire::VECTOR_FRAGMENT)));
   run_for(10s);
   expect_limits_throughout({"c-edge", "d-edge"}, 100s);
+}
+
+TEST_F(GateLoadTest, FloodsOfIntersectingIncidentsStayLimited) {
+  add_udp_flow(kFromB, 100);
+  start_gated_alliance({make_link_entry(kHost, 1000)});
+  add_udp_flow(kFromC, 700, 6000).spec.source_port = 4444;
+  add_udp_flow(kFromD, 700, 5000);
+  Alert source_alert = make_vector_alert(wire::VECTOR_UDP);
+  source_alert.filter.source_port = 4444;
+  Alert destination_alert = make_vector_alert(wire::VECTOR_UDP);
+  destination_alert.filter.destination_port = 5000;
+  run_for(2s);
+  get_service().submit_alerts(std::vector{source_alert, destination_alert}, [](const auto&) {});
+  run_for(10s);
+  expect_limits_throughout({"c-edge", "d-edge"}, 100s);
+}
+
+TEST_F(GateLoadTest, NeighborsLimitedFloodIsNoReasonToLimitANewService) {
+  add_udp_flow(kFromB, 50);
+  add_udp_flow(kFromB, 50, 443, kNeighbor);
+  start_gated_alliance({make_link_entry("198.18.0.0/24", 1000)});
+  add_udp_flow(kFromD, 4000, 4444, kNeighbor);
+  open_incident(make_vector_alert(wire::VECTOR_ANY, kNeighbor));
+  run_for(10s);
+  add_udp_flow(kFromC, 300, 5000);
+  run_for(3s);
+  ASSERT_TRUE(submit_alert(make_vector_alert(wire::VECTOR_ANY)));
+  expect_limits_throughout({"d-edge"}, 20s);
+}
+
+TEST_F(GateLoadTest, FloodsOfTwoHostsThatFillTheLinkTogetherKeepTheirRules) {
+  for (const auto host : {kHost, kNeighbor}) add_udp_flow(kFromB, 50, 443, host);
+  start_gated_alliance({make_link_entry("198.18.0.0/24", 1000)});
+  add_udp_flow(kFromC, 700, 5000);
+  add_udp_flow(kFromD, 700, 5000, kNeighbor);
+  open_incident(make_vector_alert(wire::VECTOR_ANY));
+  ASSERT_TRUE(submit_alert(make_vector_alert(wire::VECTOR_ANY, kNeighbor)));
+  run_for(10s);
+  const Names links = get_limited_links();
+  ASSERT_FALSE(links.empty());
+  expect_limits_throughout(links, 100s);
+}
+
+TEST_F(GateLoadTest, AlertOnASourcePortHidesNoUdpService) {
+  add_udp_flow(kFromB, 500);
+  start_gated_alliance({{.prefix = *parse_prefix(kHost), .link_capacity = BitRate{1e9}}});
+  Flow& flood = add_udp_flow(kFromC, 5000);
+  flood.spec.source_port = 4444;
+  Alert alert = make_vector_alert(wire::VECTOR_UDP);
+  alert.filter.source_port = 4444;
+  open_incident(alert);
+  run_for(5s);
+  expect_limited(flood);
+}
+
+TEST_F(GateLoadTest, KnownIssueCeilingLearnsASmallFloodBeforeALateAlert) {
+  add_udp_flow(kFromB, 500);
+  start_gated_alliance();
+  run_for(15s);
+  add_udp_flow(kFromC, 1200).spec.source_port = 4444;
+  run_for(20s);
+  open_incident(make_vector_alert(wire::VECTOR_ANY));
+  run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_limited_links().contains("c-edge")), "c-edge");
 }
 
 TEST_F(GateLoadTest, NeighborsNormalTrafficLoadsTheLink) {
