@@ -131,6 +131,9 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 - [A saturated victim was within its budget](bug-gate-load-omits-traffic.md)
 - [Innocent links were limited for good within the budget](bug-gate-load-counts-twice.md)
+- [Other incidents' drops opened the gate, or were missing from it](bug-other-incidents-drops-in-gate.md)
+- [An alert with a source port left a UDP service's flood unlimited](bug-port-alert-hides-udp-service.md)
+- [A flood from several source ports was legitimate on a busy link](bug-port-signatures-hide-each-other.md)
 - [Missing data turned the gate off, or kept it shut](bug-missing-data-disables-gate.md)
 - [A crowd beside a signature was limited from a limited link's samples](bug-link-samples-lose-crowd-flag.md)
 - [A burst of clients was limited as a flood pulse](bug-client-burst-limited-as-pulse.md)
