@@ -230,6 +230,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 - [One rule with port ranges reset FRR's session and ended all others](bug-port-ranges-reset-frr.md)
 - [An XDP rule on a bond dropped nothing](bug-xdp-on-bond-drops-nothing.md)
 - [A FlowSpec byte rate passed many times the rule's packet rate](bug-flowspec-byte-rate-passes-flood.md)
+- [A FlowSpec route kept its flood's packet size and throttled the clients](bug-flowspec-keeps-flood-packet-size.md)
 - [A host's redirect bypassed its prefix's limit, and redirects exceeded `max_rules`](bug-redirect-bypasses-prefix-limit.md)
 - [Flow records gave rules that matched none of their flood](bug-flow-records-give-wrong-rule.md)
 - [An entry was `limited` while its rule dropped nothing](bug-limited-without-drops.md)
