@@ -55,7 +55,7 @@ class ProbePool final : public ProbeClient {
   // False when a call to one of the link's probes would fail at once with kUnavailable.
   bool is_available(const LinkId& link) const;
   // The largest ProbeConnections::get_round_trip_allowance() of the link's probes.
-  Duration get_round_trip_allowance(const LinkId& link) const;
+  Duration get_round_trip_allowance(const LinkId& link) const override;
   // Pings a probe that has been slow to respond. Returns true once the reply to that is overdue,
   // unless the probe has recently answered after a timeout. Call it from poll_silence().
   // For a LAG, ends the calls to such a probe instead, so that the others answer for the link.

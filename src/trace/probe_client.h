@@ -32,6 +32,8 @@ class ProbeClient {
                                Callback<wire::SampleResponse> on_done) = 0;
   virtual void request_evidence(const LinkId& link, wire::EvidenceRequest request, Duration timeout,
                                 Callback<wire::EvidenceResponse> on_done) = 0;
+  // Returns the time that a call to a slow probe of `link` gets beyond its timeout.
+  virtual Duration get_round_trip_allowance(const LinkId& /*link*/) const { return {}; }
 
   // Answers for the links with Link::is_sampled. Null if the manager receives no flow export.
   FlowSource* get_flow_source() const { return flow_source_; }

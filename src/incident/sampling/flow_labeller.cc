@@ -100,6 +100,23 @@ void remove_samples_with_flows(WeightedSamples& samples) {
   remove_forgotten_samples(samples);
 }
 
+// A LAG's missing probe may have the proof of any sample. With `is_sampled`, the samples passed the
+// other probes, so that requires an asymmetric hash. Those then prove a part of the same service.
+void mark_missing_proofs(std::span<const Sample> samples, bool is_sampled,
+                         std::span<FlowMatch> matches) {
+  constexpr double kMinProvenFraction = 0.2;
+  const auto get_service = [&](size_t index) {
+    return std::pair(get_vector_mask(samples[index].input), samples[index].input.get_source_port());
+  };
+  std::map<decltype(get_service(0)), double> excess_proof_counts;
+  for (size_t index = 0; index < samples.size(); ++index) {
+    const bool is_proven = matches[index].role > wire::FLOW_ROLE_SERVER;
+    excess_proof_counts[get_service(index)] += (is_proven ? 1 : 0) - kMinProvenFraction;
+  }
+  for (size_t index = 0; index < samples.size(); ++index)
+    matches[index].is_forgotten |= !is_sampled || excess_proof_counts[get_service(index)] > 0;
+}
+
 }  // namespace
 
 std::vector<FlowMatch> combine_flow_matches(std::span<const Sample> samples,
@@ -145,6 +162,7 @@ struct FlowLabeller::Lookup {
   WeightedSamples samples;
   Prefix destination;
   Callback on_done;
+  std::set<LinkId> sampled_links;
   bool has_all_links = false;
   // These four describe the samples of list_unlabelled_samples().
   std::vector<size_t> indexes;
@@ -190,9 +208,9 @@ AnswerRates FlowLabeller::sum_answer_rates() const {
 }
 
 void FlowLabeller::label_samples(WeightedSamples samples, const Prefix& destination,
-                                 Callback on_done) {
-  const auto lookup =
-      std::make_shared<Lookup>(Lookup{std::move(samples), destination, std::move(on_done)});
+                                 Callback on_done, std::set<LinkId> sampled_links) {
+  const auto lookup = std::make_shared<Lookup>(
+      Lookup{std::move(samples), destination, std::move(on_done), std::move(sampled_links)});
   lookup->indexes = list_unlabelled_samples(lookup->samples);
   for (const size_t index : lookup->indexes) {
     lookup->received.push_back(lookup->samples.samples[index]);
@@ -237,8 +255,10 @@ void FlowLabeller::add_response(const LinkId& link, const Result<wire::SampleRes
   for (const wire::FlowMatches& message : response->flow_matches()) {
     Result<std::vector<FlowMatch>> matches = decode_flow_matches(message, lookup.received.size());
     lookup.has_failed |= !matches;
-    if (matches)
-      lookup.links.push_back({get_origin(link, message.direction()), std::move(*matches)});
+    if (!matches) continue;
+    if (response->rates().missing_probe_count() > 0)
+      mark_missing_proofs(lookup.received, lookup.sampled_links.contains(link), *matches);
+    lookup.links.push_back({get_origin(link, message.direction()), std::move(*matches)});
   }
 }
 
@@ -270,12 +290,13 @@ void FlowLabeller::finish_lookup(Lookup& lookup) {
   label_unquoted_errors(samples);
   if (const auto count =
           std::ranges::count(samples.details, FlowLabel::kForgotten, &SampleDetail::flow)) {
-    static auto& counter = get_counter("incident_forgotten_flow_samples_total",
-                                       "Samples that were not used because a flow table was full.");
+    static auto& counter =
+        get_counter("incident_forgotten_flow_samples_total",
+                    "Samples that were not used because a flow table was full or missing.");
     counter.Increment(double(count));
     spdlog::warn(
-        "{} samples toward {} are not used, because a probe's flow table was full at their time; "
-        "link_rate_pps sizes it",
+        "{} samples toward {} are not used, because a LAG's probe is down, or a probe's flow table "
+        "was full at their time; link_rate_pps sizes it",
         count, to_string(lookup.destination));
     remove_forgotten_samples(samples);
   }

@@ -44,7 +44,7 @@ class FlowLabeller {
   // `reports` has each probe that answered a sample request, and `victim_links` the links that
   // deliver the victim's traffic.
   void set_reports(Reports reports, std::set<LinkId> victim_links);
-  // `count` probes of the LAG `link` supplied no samples, so a lookup does not need them.
+  // `count` probes of the LAG `link` supplied no samples, so a lookup does not fail without them.
   void set_missing_probe_count(const LinkId& link, uint32_t count) {
     missing_probe_counts_[link] = count;
   }
@@ -52,7 +52,9 @@ class FlowLabeller {
 
   // `on_done` runs once, and during this call if no probe has a flow of `destination`.
   // If a probe fails, it receives only the SYNs, so indexes into `samples` do not stay valid.
-  void label_samples(WeightedSamples samples, const Prefix& destination, Callback on_done);
+  // `samples` have no flow of the missing probes of `sampled_links`, if those hash symmetrically.
+  void label_samples(WeightedSamples samples, const Prefix& destination, Callback on_done,
+                     std::set<LinkId> sampled_links = {});
 
  private:
   struct Lookup;

@@ -9,6 +9,10 @@ namespace bifrost {
 namespace {
 
 constexpr Duration kProbeTimeout = 1s;
+// The allowance of a probe whose round trip is kProbeTimeout.
+constexpr Duration kMaxExtraAllowance = 1500ms;
+// Admits the response of a probe that has recovered since its allowance was measured.
+constexpr Duration kSlowProbeTimeout = 100ms;
 // Inbound samples are used if the outbound probes miss more than a fifth of the traffic.
 constexpr double kMinInboundRateRatio = 1.25;
 // They take turns if it is at least the smallest entry that must be found.
@@ -69,6 +73,7 @@ void apply_ack_lookups(const auto& responses, std::span<const size_t> indexes,
 
 struct VictimMonitor::Survey {
   std::map<SamplingPoint, wire::SampleResponse> responses;
+  std::set<SamplingPoint> pending_points;
   size_t point_count = 0;
   size_t failure_count = 0;
   double offered_pps = 0;
@@ -206,13 +211,15 @@ void VictimMonitor::finish_outbound_measurement(const Survey& outbound) {
     // A probe's rate may be a time slice old, so a falling rate must not count as a surplus.
     const double outbound_pps =
         std::max(outbound.offered_pps, std::exchange(checked_outbound_pps_, outbound.offered_pps));
-    survey_points(get_points(wire::DIRECTION_IN), 0,
-                  [this, outbound_pps, peak_pps = outbound.peak_pps](const Survey& inbound) {
-                    had_inbound_surplus_ = has_surplus(inbound.peak_pps, peak_pps);
-                    if (!has_surplus(inbound.offered_pps, outbound_pps)) return;
-                    has_inbound_surplus_ = true;
-                    active_points_.clear();
-                  });
+    send_requests(
+        get_points(wire::DIRECTION_IN), build_request(0),
+        [this, outbound_pps, peak_pps = outbound.peak_pps](const Survey& inbound) {
+          had_inbound_surplus_ = has_surplus(inbound.peak_pps, peak_pps);
+          if (!has_surplus(inbound.offered_pps, outbound_pps)) return;
+          has_inbound_surplus_ = true;
+          active_points_.clear();
+        },
+        /*awaits_slow_probes=*/true);
   }
   finish_measurement(outbound);
 }
@@ -227,12 +234,17 @@ bool VictimMonitor::prefers_inbound(const Survey& inbound, const Survey& outboun
   }
   const double missed_count = inbound.packet_count - outbound.packet_count;
   const double min_count = kMinGroupSampleCount + kMinMissedFraction * outbound.packet_count;
+  // A LAG with a missing probe has extrapolated counts, and can label only its own samples.
+  const bool has_partial_lag =
+      std::ranges::any_of(outbound.responses | std::views::values, [](const auto& response) {
+        return has_missing_probe(response) && response.offered_count() > 0;
+      });
   // In a flood's first second, the probes' rates lag behind their samples by different times.
   if ((!request_.end_time && missed_count >= 0 &&
        has_surplus(inbound.offered_pps, outbound.offered_pps)) ||
       missed_count > std::max(min_count, outbound.packet_count)) {
     // Traffic that arrives on an unprobed link passes only the outbound probes.
-    return is_inbound_turn_ || request_.end_time || !has_unprobed_arrival() ||
+    return is_inbound_turn_ || request_.end_time || (!has_unprobed_arrival() && !has_partial_lag) ||
            outbound.packet_count == 0;
   }
   // What arrives on one unprobed link can offset what leaves on another, so equal counts say
@@ -240,6 +252,7 @@ bool VictimMonitor::prefers_inbound(const Survey& inbound, const Survey& outboun
   const std::vector<Link>& links = probes_.get_links();
   const bool may_be_offset = std::ranges::any_of(
       links, [](const Link& link) { return link.kind == wire::LINK_KIND_CUSTOMER && !link.probe; });
+  if (has_partial_lag && !may_be_offset) return false;
   const bool may_be_cancelled = may_be_offset && std::ranges::count_if(links, [](const Link& link) {
                                                    return !link.probe;
                                                  }) > 1;
@@ -327,30 +340,82 @@ void VictimMonitor::survey_points(const std::vector<SamplingPoint>& points, size
   send_requests(points, build_request(max_sample_count), std::move(on_done));
 }
 
+void VictimMonitor::record_response(const SamplingPoint& point, Result<wire::SampleResponse> result,
+                                    Survey& survey) {
+  if (survey.pending_points.erase(point) == 0) return;
+  if (const auto rules = request_.inbound_rules.find(point.first);
+      result && point.second == wire::DIRECTION_IN && rules != request_.inbound_rules.end()) {
+    remove_limited_traffic(rules->second, *result);
+  }
+  // A failed probe counts as none, so the other probes' flows stand in for its own.
+  if (!result) flow_reports_[point.first].clear();
+  if (result && result->has_handshakes()) {
+    flow_reports_[point.first].assign(result->flows().begin(), result->flows().end());
+    flow_labeller_.set_missing_probe_count(point.first, result->rates().missing_probe_count());
+  }
+  survey.add_response(point, std::move(result));
+  if (!survey.pending_points.empty()) return;
+  select_arrivals(survey);
+  survey.finish();
+}
+
+// Returns the largest round trip allowance of the probes that the samples come from: those of the
+// victim's own links, or else all with its traffic. Returns nullopt if no probe has its traffic.
+std::optional<Duration> VictimMonitor::find_traffic_allowance() const {
+  std::optional<Duration> any_allowance;
+  std::optional<Duration> customer_allowance;
+  for (const auto& [id, direction] : traffic_points_) {
+    const std::optional allowance = probes_.get_round_trip_allowance(id);
+    any_allowance = std::max(any_allowance, allowance);
+    const auto link = std::ranges::find(probes_.get_links(), id, &Link::id);
+    if (direction == wire::DIRECTION_OUT && link != probes_.get_links().end() &&
+        link->kind == wire::LINK_KIND_CUSTOMER) {
+      customer_allowance = std::max(customer_allowance, allowance);
+    }
+  }
+  return customer_allowance && !has_inbound_surplus_ ? customer_allowance : any_allowance;
+}
+
+// A slow probe that supplies no samples must not delay those of the others.
+void VictimMonitor::schedule_slow_probe_timeout(const std::shared_ptr<Survey>& survey) {
+  const auto are_slower_than = [&](Duration allowance) {
+    return std::ranges::all_of(survey->pending_points, [&](const SamplingPoint& point) {
+      return probes_.get_round_trip_allowance(point.first) > allowance + kMaxExtraAllowance;
+    });
+  };
+  if (survey->pending_points.empty() || !are_slower_than(0s)) return;
+  const std::optional<Duration> allowance = find_traffic_allowance();
+  if (!allowance || !are_slower_than(*allowance)) return;
+  slow_probe_timer_ = loop_.schedule(kSlowProbeTimeout, [this, survey] {
+    for (const SamplingPoint& point : std::set(survey->pending_points)) {
+      record_response(
+          point, make_error(ErrorCode::kTimeout, "the probe of link {} timed out", point.first),
+          *survey);
+    }
+  });
+}
+
 void VictimMonitor::send_requests(const std::vector<SamplingPoint>& points,
-                                  wire::SampleRequest request, SurveyCallback on_done) {
+                                  wire::SampleRequest request, SurveyCallback on_done,
+                                  bool awaits_slow_probes) {
   const auto survey = std::make_shared<Survey>();
   survey->point_count = points.size();
+  survey->pending_points.insert(points.begin(), points.end());
   survey->on_done = std::move(on_done);
   if (points.empty()) return loop_.post(guard_.wrap_callback([survey] { survey->finish(); }));
-  const auto handle_response = [this, survey](const SamplingPoint& point,
-                                              Result<wire::SampleResponse> result) {
-    if (result && !is_valid_response(*result)) result = make_input_error("invalid sample response");
-    if (const auto rules = request_.inbound_rules.find(point.first);
-        result && point.second == wire::DIRECTION_IN && rules != request_.inbound_rules.end()) {
-      remove_limited_traffic(rules->second, *result);
-    }
-    // A failed probe counts as none, so the other probes' flows stand in for its own.
-    if (!result) flow_reports_[point.first].clear();
-    if (result && result->has_handshakes()) {
-      flow_reports_[point.first].assign(result->flows().begin(), result->flows().end());
-      flow_labeller_.set_missing_probe_count(point.first, result->rates().missing_probe_count());
-    }
-    survey->add_response(point, std::move(result));
-    if (survey->responses.size() + survey->failure_count < survey->point_count) return;
-    select_arrivals(*survey);
-    survey->finish();
-  };
+  const auto handle_response =
+      [this, survey, awaits_slow_probes, has_rates = !request.has_awaited_acks()](
+          const SamplingPoint& point, Result<wire::SampleResponse> result) {
+        if (result && !is_valid_response(*result))
+          result = make_input_error("invalid sample response");
+        if (has_rates) traffic_points_.erase(point);
+        if (has_rates && result && has_traffic(*result)) traffic_points_.insert(point);
+        // The last response ends the measurement, whose callback may destroy this monitor.
+        const bool has_more = survey->pending_points.size() > 1;
+        record_response(point, std::move(result), *survey);
+        if (has_more && !awaits_slow_probes) schedule_slow_probe_timeout(survey);
+      };
+  if (!awaits_slow_probes) schedule_slow_probe_timeout(survey);
   const bool is_poll = request.max_count() == 0 && !request.has_awaited_acks();
   for (const SamplingPoint& point : points) {
     request.set_direction(point.second);
@@ -504,12 +569,18 @@ void VictimMonitor::join_handshakes(const std::vector<SamplingPoint>& points,
 
 void VictimMonitor::label_flows(Measurement measurement) {
   WeightedSamples unlabelled = std::exchange(measurement.samples, {});
+  // What arrives on one link may be the reply to a request that left on another.
+  std::set<LinkId> sampled_links;
+  if (!samples_arrivals() || active_points_.size() == 1) {
+    for (const SamplingPoint& point : active_points_) sampled_links.insert(point.first);
+  }
   flow_labeller_.label_samples(
       std::move(unlabelled), request_.filter.destination,
       [this, measurement = std::move(measurement)](WeightedSamples samples) mutable {
         measurement.samples = std::move(samples);
         std::exchange(on_done_, nullptr)(std::move(measurement));
-      });
+      },
+      std::move(sampled_links));
 }
 
 }  // namespace bifrost

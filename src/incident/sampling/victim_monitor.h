@@ -70,7 +70,11 @@ class VictimMonitor {
   void survey_points(const std::vector<SamplingPoint>& points, size_t max_sample_count,
                      SurveyCallback on_done);
   void send_requests(const std::vector<SamplingPoint>& points, wire::SampleRequest request,
-                     SurveyCallback on_done);
+                     SurveyCallback on_done, bool awaits_slow_probes = false);
+  void record_response(const SamplingPoint& point, Result<wire::SampleResponse> result,
+                       Survey& survey);
+  std::optional<Duration> find_traffic_allowance() const;
+  void schedule_slow_probe_timeout(const std::shared_ptr<Survey>& survey);
   void finish_outbound_measurement(const Survey& outbound);
   bool covers_history(const Survey& outbound) const;
   bool prefers_inbound(const Survey& inbound, const Survey& outbound) const;
@@ -102,6 +106,8 @@ class VictimMonitor {
   double checked_outbound_pps_ = 0;
   TimePoint next_inbound_check_time_ = TimePoint::min();
   std::vector<SamplingPoint> active_points_;
+  std::set<SamplingPoint> traffic_points_;  // Their latest response had traffic, even a late one.
+  Timer slow_probe_timer_;
   std::set<LinkId> victim_links_;       // The edge links on which the victim's traffic leaves.
   FlowLabeller::Reports flow_reports_;  // Of the current measurement.
   FlowLabeller flow_labeller_{probes_};

@@ -47,9 +47,12 @@ class FlowLabellerTest : public testing::Test, public ProbeClient {
 
   std::vector<FlowLabel> get_labels() {
     std::vector<FlowLabel> labels;
-    labeller_.label_samples(samples_, destination_, [&](const WeightedSamples& samples) {
-      for (const SampleDetail& detail : samples.details) labels.push_back(detail.flow);
-    });
+    labeller_.label_samples(
+        samples_, destination_,
+        [&](const WeightedSamples& samples) {
+          for (const SampleDetail& detail : samples.details) labels.push_back(detail.flow);
+        },
+        sampled_links_);
     return labels;
   }
 
@@ -61,6 +64,7 @@ class FlowLabellerTest : public testing::Test, public ProbeClient {
       {.id = {"peer"}, .probe = Endpoint{}}};
   std::map<std::string, std::pair<Direction, wire::FlowRole>> roles_;
   std::set<std::string> full_links_;
+  std::set<LinkId> sampled_links_;
   size_t request_count_ = 0;
   uint32_t missing_probe_count_ = 0;
   WeightedSamples samples_{.has_quotes = true};
@@ -115,6 +119,7 @@ TEST_F(FlowLabellerTest, LookupOnALagNeedsOnlyTheProbesThatSuppliedSamples) {
   roles_["victim"] = {wire::DIRECTION_IN, wire::FLOW_ROLE_NONE};
   report_flows({"victim"});
   missing_probe_count_ = 1;
+  sampled_links_ = {{"victim"}};
   EXPECT_THAT(get_labels(), testing::IsEmpty());
   labeller_.set_missing_probe_count({"victim"}, 1);
   EXPECT_THAT(get_labels(), ElementsAre(FlowLabel::kUnknown));

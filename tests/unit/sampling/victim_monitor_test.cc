@@ -12,6 +12,8 @@ namespace {
 class VictimMonitorTest : public testing::Test, private ProbeClient {
  protected:
   static constexpr uint64_t kOutboundCount = 100;
+  static constexpr size_t kAckCount = 20;
+  static constexpr Duration kSlowRoundTrip = 4s;
 
   bool is_measurement_complete(size_t max_sample_count) {
     std::optional<Measurement> result;
@@ -32,9 +34,55 @@ class VictimMonitorTest : public testing::Test, private ProbeClient {
   void add_unprobed_link(wire::LinkKind kind) {
     links_.push_back({.id = {"unprobed-" + to_string(kind)}, .kind = kind});
   }
+  Duration time_measurement() {
+    const TimePoint start_time = loop_.now();
+    std::optional<Duration> duration;
+    monitor_.measure_traffic({.max_sample_count = 100}, [&](const Measurement& /*measurement*/) {
+      duration = loop_.now() - start_time;
+    });
+    loop_.run_for(4 * kSlowRoundTrip);
+    return duration.value();
+  }
+
+  // Both links sample the same ACKs. A LAG without one of its probes delivers them, and has the
+  // flows of the first `proven_count`.
+  void serve_acks_on_partial_lag(size_t proven_count) {
+    edit_response_ = [this, proven_count](const LinkId& link, const wire::SampleRequest& request,
+                                          wire::SampleResponse& response) {
+      if (link.value == "victim") response.mutable_rates()->set_missing_probe_count(1);
+      if (request.has_flow_lookup()) {
+        std::vector<FlowMatch> matches(proven_count, {.role = wire::FLOW_ROLE_CONNECTED});
+        matches.resize(kAckCount);
+        *response.add_flow_matches() = encode_flow_matches(wire::DIRECTION_IN, matches);
+        return;
+      }
+      response.mutable_handshakes();
+      if (link.value == "victim") {
+        wire::FlowReport& report = *response.add_flows();
+        report.mutable_answer_pps()->Resize(wire::Vector_ARRAYSIZE, 0);
+        report.mutable_peak_answer_pps()->Resize(wire::Vector_ARRAYSIZE, 0);
+      }
+      if (response.offered_count() == 0) return;
+      std::vector<Sample> acks;
+      for (uint16_t port = 1; port <= kAckCount; ++port) {
+        PacketSpec spec{.destination_port = port};
+        apply_vector(wire::VECTOR_TCP_ACK, spec);
+        acks.push_back({build_digest_input(spec), get_time() - 100ms});
+      }
+      response.mutable_reference()->set_time_ns(get_time().time_since_epoch().count());
+      *response.mutable_samples() = encode_sample_batch(acks, get_time(), 0s, 0s);
+    };
+  }
+
+  size_t count_unproven_samples() {
+    return std::ranges::count(measure_samples().samples.details, FlowLabel::kUnknown,
+                              &SampleDetail::flow);
+  }
+
   TimePoint get_time() const { return loop_.now(); }
 
   LinkId failed_link_;
+  LinkId slow_link_;
   std::function<void(const LinkId&, const wire::SampleRequest&, wire::SampleResponse&)>
       edit_response_;
   uint64_t inbound_count_ = 0;  // Per interval, on "other".
@@ -53,7 +101,12 @@ class VictimMonitorTest : public testing::Test, private ProbeClient {
     }
     if (edit_response_) edit_response_(link, request, *response);
     if (link == failed_link_) response = make_error(ErrorCode::kUnavailable, "the probe is down");
-    loop_.post([response, on_done = std::move(on_done)] { on_done(response); });
+    const auto respond = [response, on_done = std::move(on_done)] { on_done(response); };
+    if (link != slow_link_) return loop_.post(respond);
+    response_timers_.push_back(loop_.schedule(kSlowRoundTrip, respond));
+  }
+  Duration get_round_trip_allowance(const LinkId& link) const override {
+    return link == slow_link_ ? kSlowRoundTrip * 3 / 2 : 0s;
   }
   void request_lookup(const LinkId& /*link*/, wire::LookupRequest /*request*/, Duration /*timeout*/,
                       Callback<wire::LookupResponse> /*on_done*/) override {
@@ -69,6 +122,7 @@ class VictimMonitorTest : public testing::Test, private ProbeClient {
       {.id = {"victim"}, .kind = wire::LINK_KIND_CUSTOMER, .probe = Endpoint{}},
       {.id = {"other"}, .kind = wire::LINK_KIND_CUSTOMER, .probe = Endpoint{}}};
   SimulatedLoop loop_;
+  std::vector<Timer> response_timers_;
   VictimMonitor monitor_{loop_, *this};
 };
 
@@ -88,6 +142,39 @@ TEST_F(VictimMonitorTest, LagWithAMissingProbeMakesTheMeasurementIncomplete) {
   EXPECT_FALSE(is_measurement_complete(0));
   EXPECT_FALSE(is_measurement_complete(100));
   EXPECT_TRUE(measure_samples().samples.is_partial);
+}
+
+TEST_F(VictimMonitorTest, InboundSampleWhoseProofAMissingLagProbeMayHaveIsNotUsed) {
+  serve_acks_on_partial_lag(0);
+  inbound_count_ = 3 * kOutboundCount;
+  const std::set counts{count_unproven_samples(), count_unproven_samples()};
+  EXPECT_EQ(counts, (std::set<size_t>{0, kAckCount}));
+}
+
+TEST_F(VictimMonitorTest, LagWithAMissingProbeSuppliesTheSamplesOfAnEvenlySpreadFlood) {
+  serve_acks_on_partial_lag(1);
+  inbound_count_ = kOutboundCount * 3 / 2;
+  for (int turn = 0; turn < 2; ++turn) EXPECT_EQ(count_unproven_samples(), kAckCount - 1);
+}
+
+TEST_F(VictimMonitorTest, PartlyProvenServiceOnALagWithAMissingProbeHasNoUnprovenSamples) {
+  serve_acks_on_partial_lag(kAckCount / 2);
+  EXPECT_EQ(count_unproven_samples(), 0);
+}
+
+TEST_F(VictimMonitorTest, SlowProbeOfAnotherLinkDoesNotDelayTheMeasurement) {
+  slow_link_ = {"other"};
+  for (const uint64_t inbound_count : {uint64_t{0}, kOutboundCount, kOutboundCount}) {
+    inbound_count_ = inbound_count;
+    EXPECT_LT(time_measurement(), 1s);
+  }
+  EXPECT_FALSE(is_measurement_complete(100));
+}
+
+TEST_F(VictimMonitorTest, SlowProbeOfTheVictimsLinkIsAwaited) {
+  slow_link_ = {"victim"};
+  inbound_count_ = kOutboundCount;
+  for (int turn = 0; turn < 2; ++turn) EXPECT_GE(time_measurement(), kSlowRoundTrip);
 }
 
 TEST_F(VictimMonitorTest, HandshakeIsUnknownIfAnotherLinkMayHaveMissedItsAck) {
