@@ -1,5 +1,6 @@
 #include "incident/sampling/victim_monitor.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "packet/packet_builder.h"
@@ -160,6 +161,13 @@ TEST_F(VictimMonitorTest, LagWithAMissingProbeSuppliesTheSamplesOfAnEvenlySpread
 TEST_F(VictimMonitorTest, PartlyProvenServiceOnALagWithAMissingProbeHasNoUnprovenSamples) {
   serve_acks_on_partial_lag(kAckCount / 2);
   EXPECT_EQ(count_unproven_samples(), 0);
+}
+
+// An asymmetric hash puts all requests on the missing probe's member, and the replies on another.
+TEST_F(VictimMonitorTest, KnownIssueDownloadWhoseRequestsAllPassAMissingLagProbeIsUnproven) {
+  serve_acks_on_partial_lag(0);
+  const size_t unproven_count = count_unproven_samples();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unproven_count, 0), "unproven_count");
 }
 
 TEST_F(VictimMonitorTest, SlowProbeOfAnotherLinkDoesNotDelayTheMeasurement) {
