@@ -35,10 +35,12 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 - [Repeated datagrams collapse a slow control link (open)](bug-datagrams-collapse-slow-link.md)
 - [A gap on many links made a member's whole answer invalid](bug-gap-on-many-links.md)
 - [A LAG's missing probe counted as a random loss, or as zero](bug-lag-probe-outage.md)
+- [A LAG's missing probe got the victim's own downloads limited](bug-lag-outage-limits-downloads.md)
 - [An ended flood was never named if its round got `busy`](bug-busy-round-is-never-repeated.md)
 - [A busy manager answered "not seen" for a capture with a wrong clock](bug-busy-time-check-gives-not-seen.md)
 - [Clients behind a queue of seconds were named and limited](bug-queued-acks-look-like-a-flood.md)
 - [A member or probe with a round trip of seconds was never named or limited](bug-slow-member-is-never-limited.md)
+- [A slow probe on an idle link of the victim's member delayed every entry](bug-idle-slow-probe-delays-entries.md)
 - [`bifrost trace --time any` reported expired packets as not seen](bug-any-time-trace-hides-expiry.md)
 - [A trace with a wrong clock reported expired packets as not seen](bug-expired-packets-not-seen.md)
 - [A SYN proxy at the victim's member hid a flood](bug-filtered-flood-not-sampled.md)
