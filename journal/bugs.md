@@ -290,6 +290,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 - [A change that had lost got status 200](bug-lost-change-is-confirmed.md)
 - [A `udp` rule limited a link that was lifted for `dns_response`](bug-udp-rule-ignores-dns-lift.md)
+- [A `udp` override ended the pin or lift of a `dns_response` incident](bug-udp-override-ends-dns-override.md)
 - [Closing a `udp` incident ended a `dns_response` incident](bug-udp-close-ends-dns-incident.md)
 - [A token named `bifrost` acted as the manager](bug-token-named-like-the-manager.md)
 - [Alerts for other hosts ended a silence](bug-alerts-evict-silence.md)
@@ -337,6 +338,9 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 - [An alert that was replicated late was forgotten](bug-late-alert-is-no-activity.md)
 - [A closed incident listed a later flood](bug-closed-incident-lists-later-flood.md)
 - [A partitioned driver overruled confirmed settings](bug-partitioned-driver-undoes-lift.md)
+- [The victim's last manager placed no new limit](bug-surviving-manager-places-no-limit.md)
+- [A change got 409 although it was in force](bug-applied-change-gets-conflict.md)
+- [The retention horizon deleted an open incident](bug-horizon-deletes-open-incident.md)
 - [An evicted tombstone reopened a closed incident](bug-evicted-tombstone-reopens-incident.md)
 - [A restart deleted retained incidents](bug-restart-deletes-retained-incidents.md)
 - [After a restart without the other replica, an alert undid a lift](bug-alert-after-restart-ignores-lift.md)
@@ -372,6 +376,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 - [A revocation was `applied` while a moved link's old rule still dropped](bug-moved-link-revocation-applied.md)
 - [A partitioned enforcer granted a lease despite a confirmed revocation](bug-partitioned-enforcer-misses-revocation.md)
+- [An ingress granted no lease after its only manager restarted](bug-no-lease-after-only-manager-restarts.md)
 - [An approval of a signature approved the whole vector](bug-approval-covers-wider-signature.md)
 - [An approval lifted revocations of other addresses and incidents](bug-approval-lifts-other-revocations.md)
 - [A conditional approval at a stale replica lifted a revocation](bug-conditional-approval-lifts-revocation.md)
