@@ -57,3 +57,6 @@ started while everything else ran. No priority covers the disk either. In each o
 | **Real-time tests after the builds, on five eighths of the CPUs; the simulation on the rest** | Chosen. The simulation uses no disk |
 
 The priorities and the table above are those before this change.
+
+In a first run with an empty compiler cache, the real-time steps took 912 s in all, of which the release system tests took 639 s. None of them failed, although other builds shared their CPUs
+for a part of that time. The run took 16 GiB of disk: 9.4 for ASan, 3.2 for the fuzzers and 2.6 for TSan.
