@@ -4,6 +4,7 @@
 
 **Cause:** `member remove-link` left a file without `dataplane.links`, which was a required setting.
 
-**Fix:** The list may be empty. The leases of a link that it lacks were already `pending`, with a warning from `doctor`.
+**Not fixed:** Making the list optional also let `config check` pass an enforcer that can limit nothing, which `EnforcerConfigTest` forbids, so that was undone.
+`remove-link` should refuse, or write an explicit empty list.
 
-**Test:** `test_enforcer_is_valid_after_the_removal_of_its_last_link`.
+**Test:** The expected failure `test_enforcer_is_valid_after_the_removal_of_its_last_link`.

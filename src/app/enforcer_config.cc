@@ -28,6 +28,7 @@ std::string read_interface(const TomlTable& entry) {
 template <typename Reader, typename Value = std::invoke_result_t<Reader, const TomlTable&>>
 std::map<LinkId, Value> read_links(const TomlTable& table, Reader read_link) {
   std::map<LinkId, Value> links;
+  table.require_key("links");
   for (const TomlTable& entry : table.get_tables("links")) {
     const LinkId link{entry.get_name("id")};
     if (!links.emplace(link, read_link(entry)).second) {
