@@ -173,6 +173,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Rates and shares
 
+- [An entry's share is too low behind an overloaded probe of the victim](bug-share-behind-overloaded-victim-probe.md)
 - [Intersecting signatures passed more than the capacity](bug-intersecting-signatures-exceed-capacity.md)
 - [An alert with a port counted other ports' handshakes](bug-answer-rate-of-other-ports.md)
 - [A held mirror made a plain rule pass the whole flood](bug-backlog-inflates-capacity.md)
