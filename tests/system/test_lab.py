@@ -224,7 +224,7 @@ def test_full_disk_stops_sealing_until_it_ends(start_lab):
 def test_clients_connect_across_routers_until_a_flood_overloads_the_victim(run_lab):
     clients = make_flood("c", id="clients", attack=False, pps=100, start_s=0)
     flows = [clients, make_flood(pps=5000, start_s=3)]
-    lab = run_lab(make_chain(3, duration_s=10, victim_answer_pps=500, flows=flows))
+    lab = run_lab(make_chain(3, duration_s=20, victim_answer_pps=500, flows=flows))
 
     def get_success_fraction(start_s, stop_s):
         events = [event for event in lab.read_history("traffic") if start_s < event["t_s"] < stop_s]
@@ -233,7 +233,8 @@ def test_clients_connect_across_routers_until_a_flood_overloads_the_victim(run_l
         return completed_count / sum(flow.get("connection_count", 0) for flow in counts)
 
     assert get_success_fraction(1.5, 4.5) == 1
-    assert 0.1 < get_success_fraction(7.5, 10) < 0.3  # Two SYNs, each answered at about 9%.
+    # Two SYNs, each answered at about 9%. For 1,200 connections, the standard deviation is 0.011.
+    assert 0.1 < get_success_fraction(7.5, 20) < 0.3
 
 
 def test_operator_actions_approve_and_revoke_a_lease(start_lab):
