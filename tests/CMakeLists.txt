@@ -1,9 +1,13 @@
 find_package(GTest REQUIRED)
 find_package(rapidcheck REQUIRED)
 
+add_subdirectory(fuzz)
+if(BIFROST_BUILD_FUZZERS)
+  # Only the code that is fuzzed needs coverage counters.
+  add_compile_options(-fno-sanitize=fuzzer-no-link)
+endif()
 add_subdirectory(support)
 add_subdirectory(simulation)
-add_subdirectory(fuzz)
 
 # ctest runs the longest test programs as several processes, and starts them first.
 set(incident_shard_count 16)
@@ -15,6 +19,9 @@ set(rpc_shard_count 3)
 # These use real timers, sockets or kernel clocks, so scripts/test gives them CPUs of their own.
 set(real_time_modules app capture dataplane http publication rpc)
 
+# These test statistics and single-threaded logic, and take many minutes under ThreadSanitizer.
+set(single_threaded_modules evidence incident simulation)
+
 # unit/<module>/*.cc builds into <module>_test, which links bifrost_<module>.
 file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
 foreach(module ${modules})
@@ -24,6 +31,10 @@ foreach(module ${modules})
                                                   ${CMAKE_CURRENT_BINARY_DIR})
   target_link_libraries(${module}_test PRIVATE bifrost_${module} bifrost_test_support
                                                GTest::gmock_main rapidcheck)
+  if(BIFROST_SANITIZERS STREQUAL "thread" AND module IN_LIST single_threaded_modules)
+    set_target_properties(${module}_test PROPERTIES EXCLUDE_FROM_ALL ON)
+    continue()
+  endif()
   if(NOT DEFINED ${module}_shard_count)
     set(${module}_shard_count 1)
   endif()

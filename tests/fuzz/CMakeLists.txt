@@ -1,4 +1,4 @@
-# <module>/<name>_fuzz.cc links bifrost_<module>. Without libFuzzer the sources are only compiled.
+# <module>/<name>_fuzz.cc links bifrost_<module>. Without libFuzzer the targets serve only clang-tidy.
 file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*_fuzz.cc)
 add_custom_target(fuzzers)
 foreach(source ${sources})
@@ -8,7 +8,7 @@ foreach(source ${sources})
     add_executable(${name} ${source})
     target_link_options(${name} PRIVATE -fsanitize=fuzzer)
   else()
-    add_library(${name} OBJECT ${source})
+    add_library(${name} OBJECT EXCLUDE_FROM_ALL ${source})
   endif()
   target_link_libraries(${name} PRIVATE bifrost_${module} bifrost_test_support)
   add_dependencies(fuzzers ${name})
