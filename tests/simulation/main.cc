@@ -26,6 +26,7 @@ struct Options {
   bool is_strict = false;
   std::filesystem::path list_file;
   bool plays_list = false;
+  size_t list_stride = 1;
   bool updates_list = false;
   bool shrinks_scenario = false;
   unsigned thread_count = std::thread::hardware_concurrency();
@@ -46,8 +47,10 @@ struct Summary {
 std::vector<RunId> list_runs(const Options& options, const ScheduleList& list) {
   std::vector<RunId> runs;
   if (options.plays_list) {
-    for (const auto& [run, promises] : list) {
-      if (run.is_gated != options.is_strict) runs.push_back(run);
+    size_t index = 0;
+    for (const auto& [run, failures] : list) {
+      if (run.is_gated == options.is_strict) continue;
+      if (index++ % options.list_stride == 0 || !failures.empty()) runs.push_back(run);
     }
     return runs;
   }
@@ -229,6 +232,10 @@ int main(int argc, char** argv) {
       ->excludes("--gated");
   app.add_flag("--listed", options.plays_list, "Play the schedules of --schedule-list")
       ->needs("--schedule-list");
+  app.add_option("--stride", options.list_stride,
+                 "Play only every STRIDE-th listed schedule, and those with expected failures")
+      ->check(CLI::PositiveNumber)
+      ->needs("--listed");
   app.add_flag("--update-list", options.updates_list, "Record the results in --schedule-list")
       ->needs("--schedule-list")
       ->excludes("--mutant")
