@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <future>
 #include <thread>
 
 namespace bifrost::lab {
@@ -16,6 +17,13 @@ constexpr size_t kMaxQueuedEventBytes = 128 << 10;
 
 FileDescriptor open_history_file(const Path& path) {
   return FileDescriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+}
+
+std::vector<Json> read_history(const Path& file) {
+  std::vector<Json> events;
+  HistoryReader reader(file);
+  while (std::optional<Json> event = reader.read_event()) events.push_back(std::move(*event));
+  return events;
 }
 
 }  // namespace
@@ -76,10 +84,15 @@ HistoryWriter::HistoryWriter(const Path& path, const ScenarioClock& clock,
 void HistoryWriter::append(std::string_view type, const Json& fields,
                            std::optional<double> time_s) const {
   if (!time_s) time_s = clock_.get_time_s();
-  Json event = {
+  const Json header = {
       {"event", type}, {"t_s", *time_s}, {"unix_s", to_unix_seconds(clock_.to_wall_time(*time_s))}};
-  if (!fields.is_null()) event.update(fields);
-  const std::string line = event.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+  std::string line = header.dump();
+  // Joining the two objects' texts avoids a copy of `fields`, which can have 100,000 values.
+  if (!fields.empty()) {
+    line.back() = ',';
+    line.append(fields.dump(-1, ' ', false, Json::error_handler_t::replace), 1);
+  }
+  line += '\n';
   if (queue_.sender && line.size() <= kMaxQueuedEventBytes &&
       send(queue_.sender.get(), line.data(), line.size(), MSG_NOSIGNAL) > 0) {
     return;
@@ -104,12 +117,14 @@ std::optional<Json> HistoryReader::read_event() {
 }
 
 Result<std::vector<Json>> read_histories(const std::vector<Path>& files) {
-  std::vector<Json> events;
+  std::vector<std::future<std::vector<Json>>> parsed_files;
   for (const Path& file : files) {
     if (access(file.c_str(), R_OK) != 0) return make_system_error("read", file.string());
-    HistoryReader reader(file);
-    while (std::optional<Json> event = reader.read_event()) events.push_back(std::move(*event));
+    parsed_files.push_back(std::async(std::launch::async, read_history, file));
   }
+  std::vector<Json> events;
+  for (auto& parsed_file : parsed_files)
+    std::ranges::move(parsed_file.get(), std::back_inserter(events));
   std::ranges::stable_sort(events, {}, [](const Json& event) { return event.value("t_s", 0.0); });
   return events;
 }

@@ -34,6 +34,12 @@ Duration get_poll_interval(const Exchange& last_poll, double fast_until_s) {
   return last_poll.response_s < fast_until_s ? kFastPollInterval : kSlowPollInterval;
 }
 
+bool has_clock_step(const Scenario& scenario, Asn asn) {
+  return std::ranges::any_of(scenario.faults, [&](const FaultSpec& fault) {
+    return fault.action == FaultAction::kStepClock && fault.nodes[0].asn == asn;
+  });
+}
+
 class AlertPlayer : public std::enable_shared_from_this<AlertPlayer> {
  public:
   explicit AlertPlayer(Playback& playback) : playback_(playback) {}
@@ -52,6 +58,8 @@ class AlertPlayer : public std::enable_shared_from_this<AlertPlayer> {
     const std::string path = "/v1/incidents/" + exchange.body.value("id", "");
     if (register_alert(alert, path)) {
       std::thread([self, &alert, path] { self->watch_incident(alert.asn, path); }).detach();
+      playback_.schedule_task(playback_.scenario.duration_s - to_seconds(kPollTimeout),
+                              [self, &alert, path] { self->record_timeline(alert.asn, path); });
     }
     if (alert.samples)
       std::thread([self, index, path] { self->upload_samples(index, path); }).detach();
@@ -132,6 +140,18 @@ class AlertPlayer : public std::enable_shared_from_this<AlertPlayer> {
       }
       std::this_thread::sleep_for(kReadInterval);
     }
+  }
+
+  // The timeline dates each name without the error of the polling interval.
+  void record_timeline(Asn asn, const std::string& path) {
+    if (!needs_polling(path) || has_clock_step(playback_.scenario, asn)) return;
+    const Exchange exchange =
+        playback_.clients.at(asn).send({"GET", path + "/timeline"}, kPollTimeout);
+    if (!exchange.is_success()) return;
+    const WallTime start_time =
+        playback_.clock.to_wall_time(0) + playback_.supervisor.get_clock_offset(exchange.manager);
+    for (const AlertSpec* alert : list_alerts(path))
+      playback_.history.append("timeline", describe_timeline(*alert, exchange.body, start_time));
   }
 
   void upload_samples(size_t index, const std::string& path) {

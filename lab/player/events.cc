@@ -74,6 +74,19 @@ Json describe_read(const AlertSpec& alert, Exchange exchange) {
   return exchange.describe({{"alert", alert.id}});
 }
 
+Json describe_timeline(const AlertSpec& alert, const Json& timeline, WallTime start_time) {
+  Json entries = Json::array();
+  for (const Json& event : timeline.value("events", Json::array())) {
+    if (event.value("event", "") != "entry_named") continue;
+    entries.push_back(
+        {{"asn", event.at("asn")},
+         {"link", event.at("link")},
+         {"direction", event.at("direction")},
+         {"named_s", event.at("unix_s").get<double>() - to_unix_seconds(start_time)}});
+  }
+  return {{"alert", alert.id}, {"entries", std::move(entries)}};
+}
+
 Json encode_override(const OverrideSpec& choice) {
   Json body = {
       {"asn", choice.asn.value}, {"link", choice.link}, {"direction", "in"}, {"mode", choice.mode}};

@@ -23,6 +23,10 @@ bool update_summary(std::multiset<std::string>& summary, const Json& incident);
 // Returns the fields of a "read" event, which keeps only a few fields of the incident.
 Json describe_read(const AlertSpec& alert, Exchange exchange);
 
+// Returns the fields of a "timeline" event for `timeline`, from GET /v1/incidents/ID/timeline.
+// `start_time` is the scenario's start on the responding manager's clock.
+Json describe_timeline(const AlertSpec& alert, const Json& timeline, WallTime start_time);
+
 // Returns the body of its request.
 Json encode_override(const OverrideSpec& choice);
 

@@ -46,6 +46,16 @@ void close_descriptors_except(const FileDescriptor& kept) {
   closefrom(std::max(kept.get(), STDERR_FILENO) + 1);
 }
 
+// A hub's router needs most of a core, and gets it only if it outweighs hundreds of runnable
+// daemons and polling threads. Threads and daemons that start later inherit the caller's nice
+// value.
+void lower_priority_if_large(const Layout& layout) {
+  constexpr size_t kMaxSmallNetworkCount = 100;
+  constexpr int kNiceIncrement = 5;
+  if (layout.networks.size() <= kMaxSmallNetworkCount) return;
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNiceIncrement);
+}
+
 class Player {
  public:
   Player(const Scenario& scenario, const Layout& layout)
@@ -57,6 +67,7 @@ class Player {
 
   [[noreturn]] void run(std::optional<pid_t> owner_pid) {
     if (const Result<> result = fork_routers(); !result) stop_lab(result);
+    lower_priority_if_large(layout_);
     if (const Result<> result = supervisor_.start_wan(); !result) stop_lab(result);
     sigset_t signals;
     sigemptyset(&signals);

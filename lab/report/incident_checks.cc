@@ -142,6 +142,7 @@ IncidentReport check_incident(const GroundTruth& truth, const AlertSpec& alert, 
   if (!is_merged) count_floodless_entries(truth, incident, report);
   std::ranges::stable_sort(result.entries, std::greater(), &EntryReport::share);
   result.named_s = find_last_time(result.entries, &EntryReport::named_s);
+  result.timeline_named_s = find_last_time(result.entries, &EntryReport::timeline_named_s);
   result.limited_s = find_last_time(result.entries, &EntryReport::limited_s);
   measure_rates(truth, incident, result);
   return result;

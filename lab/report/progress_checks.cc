@@ -26,7 +26,11 @@ class ProgressChecker {
   void check_entry(EntryReport& result) const {
     const double start_s = std::max(incident_.sent_s, active_times_.begin()->lower());
     const double named_s = find_naming_time(result);
-    if (named_s < kNever) result.named_s = std::max(0.0, named_s - start_s);
+    if (named_s < kNever) {
+      result.named_s = std::max(0.0, named_s - start_s);
+      result.timeline_named_s =
+          std::max(0.0, std::min(named_s, find_timeline_naming_time()) - start_s);
+    }
     if (const TimeSet times = limited_times_ & make_time_set(start_s, incident_.end_s);
         !times.empty()) {
       result.limited_s = times.begin()->lower() - start_s;
@@ -63,6 +67,15 @@ class ProgressChecker {
       if (named_s < kNever) break;
     }
     return named_s;
+  }
+
+  double find_timeline_naming_time() const {
+    for (const Json& event : truth_.list_events("timeline", alert_)) {
+      for (const Json& entry : event.at("entries")) {
+        if (get_link_side(entry) == side_) return entry.at("named_s");
+      }
+    }
+    return kNever;
   }
 
   // Returns the times at which the victim can sample the entry's packets and ask its probes.

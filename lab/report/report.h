@@ -24,7 +24,9 @@ struct EntryReport {
   std::string exemption;
   bool is_in_band = false;               // Large enough for L4, but none of its conditions holds.
   std::optional<double> reported_share;  // When first named.
-  std::optional<double> named_s;
+  std::optional<double> named_s;         // By the first poll that showed it.
+  // By the manager's timeline, or else `named_s`. No deadline depends on it.
+  std::optional<double> timeline_named_s;
   std::optional<double> limited_s;
 };
 
@@ -38,6 +40,7 @@ struct IncidentReport {
   std::vector<EntryReport> entries;  // Largest first.
   // For the last entry without an exemption. Absent if there is none or one was missed.
   std::optional<double> named_s;
+  std::optional<double> timeline_named_s;
   std::optional<double> limited_s;
   // One-way delay from the victim to the farthest of those entries, from round_trip_ms.
   double propagation_delay_s = 0;

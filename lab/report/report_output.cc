@@ -23,6 +23,7 @@ Json convert_entry(const EntryReport& entry) {
           {"exemption", entry.exemption.empty() ? Json() : Json(entry.exemption)},
           {"reported_share", convert_optional(entry.reported_share)},
           {"named_s", convert_optional(entry.named_s)},
+          {"timeline_named_s", convert_optional(entry.timeline_named_s)},
           {"limited_s", convert_optional(entry.limited_s)}};
 }
 
@@ -36,6 +37,7 @@ Json convert_incident(const IncidentReport& incident) {
           {"sent_s", incident.sent_s},
           {"acknowledged_s", incident.acknowledged_s},
           {"named_s", convert_optional(incident.named_s)},
+          {"timeline_named_s", convert_optional(incident.timeline_named_s)},
           {"limited_s", convert_optional(incident.limited_s)},
           {"propagation_delay_s", incident.propagation_delay_s},
           {"delivered_before_pps", convert_optional(incident.delivered_before_pps)},

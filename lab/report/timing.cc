@@ -77,6 +77,11 @@ void measure_lab_delays(const GroundTruth& truth, TimingReport& timing) {
     timing.max_tick_delay_s = std::max(timing.max_tick_delay_s, event.value("tick_delay_s", 0.0));
     timing.max_packet_delay_s =
         std::max(timing.max_packet_delay_s, event.value("packet_delay_s", 0.0));
+    timing.max_tick_duration_s =
+        std::max(timing.max_tick_duration_s, event.value("tick_duration_s", 0.0));
+    timing.max_hop_delay_s = std::max(timing.max_hop_delay_s, event.value("hop_delay_s", 0.0));
+    timing.max_mirror_backlog_bytes =
+        std::max(timing.max_mirror_backlog_bytes, event.value("mirror_backlog_bytes", int64_t{0}));
   }
   for (const AlertSpec& alert : truth.get_scenario().alerts) {
     for (const Json& event : truth.list_events("alert", alert)) {
@@ -119,8 +124,8 @@ std::string format_activity(const TimingReport& timing) {
 }  // namespace
 
 bool TimingReport::is_lab_late() const {
-  return std::max({max_tick_delay_s, max_packet_delay_s, max_alert_delay_s}) >
-         to_seconds(kMaxPathDelay);
+  return std::max({max_tick_delay_s, max_tick_duration_s, max_hop_delay_s, max_packet_delay_s,
+                   max_alert_delay_s}) > to_seconds(kMaxPathDelay);
 }
 
 void summarize_timing(const GroundTruth& truth, Report& report) {
@@ -129,6 +134,7 @@ void summarize_timing(const GroundTruth& truth, Report& report) {
       summarize_phase(report, "acknowledged", &IncidentReport::acknowledged_s),
       summarize_phase(report, "first_limit", find_first_limit),
       summarize_phase(report, "limited", &IncidentReport::limited_s),
+      summarize_phase(report, "timeline_named", &IncidentReport::timeline_named_s),
       summarize_phase(report, "named", &IncidentReport::named_s)};
   summarize_activity(truth, report);
   measure_lab_delays(truth, report.timing);
@@ -137,6 +143,9 @@ void summarize_timing(const GroundTruth& truth, Report& report) {
 Json convert_timing(const TimingReport& timing) {
   Json json = {{"lab_late", timing.is_lab_late()},
                {"max_tick_delay_s", timing.max_tick_delay_s},
+               {"max_tick_duration_s", timing.max_tick_duration_s},
+               {"max_hop_delay_s", timing.max_hop_delay_s},
+               {"max_mirror_backlog_bytes", timing.max_mirror_backlog_bytes},
                {"max_packet_delay_s", timing.max_packet_delay_s},
                {"max_alert_delay_s", timing.max_alert_delay_s},
                {"start_s", timing.start_s},
@@ -159,9 +168,10 @@ std::string format_lateness(const TimingReport& timing) {
   if (!timing.is_lab_late()) return "";
   return fmt::format(
       "The lab itself was late: its routers by up to {:.2f} s, packets by {:.2f} s and alerts by "
-      "{:.2f} s. The protocol assumes at most {} s.\n",
+      "{:.2f} s. The longest tick took {:.2f} s, and the longest hop {:.2f} s. The protocol "
+      "assumes at most {} s.\n",
       timing.max_tick_delay_s, timing.max_packet_delay_s, timing.max_alert_delay_s,
-      to_seconds(kMaxPathDelay));
+      timing.max_tick_duration_s, timing.max_hop_delay_s, to_seconds(kMaxPathDelay));
 }
 
 std::string format_time_table(const TimingReport& timing) {

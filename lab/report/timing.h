@@ -37,6 +37,11 @@ struct TimingReport {
   double max_tick_delay_s = 0;
   double max_packet_delay_s = 0;
   double max_alert_delay_s = 0;
+  // Of one router's tick, and from its start to the tick in which the next router has the packet.
+  double max_tick_duration_s = 0;
+  double max_hop_delay_s = 0;
+  // Mirrored by one router and not yet accepted by its probes' sockets. It delays no packet.
+  int64_t max_mirror_backlog_bytes = 0;
 
   // True if the lab delayed packets or alerts by more than the protocol assumes of a path.
   bool is_lab_late() const;

@@ -114,7 +114,9 @@ void Forwarder::add_route(const RouteKey& key) {
 }
 
 Forwarder::Crossing Forwarder::make_crossing(const std::string& link, Direction direction) const {
-  return {&link, scenario_.has_probe(asn_, link) ? outputs_.get_mirror(link, direction) : nullptr};
+  // All routes share the link's own id, which therefore stays in the CPU's cache.
+  return {link.empty() ? &link : &scenario_.get_link(link).id,
+          scenario_.has_probe(asn_, link) ? outputs_.get_mirror(link, direction) : nullptr};
 }
 
 void Forwarder::add_delay_queue(Direction direction, Crossing& crossing) {
@@ -130,16 +132,46 @@ void Forwarder::generate_packets(double previous_s, double now_s, TimePoint now,
   for (auto& [link, queue] : delay_queues_) queue.take_due_packets(now_s, packets);
 }
 
-void Forwarder::forward_packet(Packet packet, double now_s, TimePoint now) {
+Forwarder::Route* Forwarder::find_route(const Packet& packet) const {
   const auto entry = route_index_.find({packet.flow_index, packet.path_index, packet.hop_index});
-  if (entry == route_index_.end() || packet.spec.payload_size > kMaxPayloadSize) return;
-  Route& route = *entry->second;
+  return entry == route_index_.end() ? nullptr : entry->second;
+}
+
+void Forwarder::forward_packet(Packet packet, double now_s, TimePoint now) {
+  if (Route* route = find_route(packet)) forward_on_route(*route, packet, now_s, now);
+}
+
+void Forwarder::forward_packets(std::span<const Packet> packets, double now_s, TimePoint now) {
+  constexpr size_t kGroupSize = 32;
+  constexpr size_t kCacheLineBytes = 64;
+  std::array<Route*, kGroupSize> routes{};
+  while (!packets.empty()) {
+    const size_t count = std::min(kGroupSize, packets.size());
+    for (size_t index = 0; index < count; ++index) {
+      Route* route = routes[index] = find_route(packets[index]);
+      if (route == nullptr) continue;
+      const auto* bytes = reinterpret_cast<const char*>(
+          packets[index].is_reversed() ? &route->reverse : &route->forward);
+      for (size_t offset = 0; offset < sizeof(Traversal); offset += kCacheLineBytes)
+        __builtin_prefetch(bytes + offset);
+      __builtin_prefetch(bytes + sizeof(Traversal) - 1);
+    }
+    for (size_t index = 0; index < count; ++index) {
+      if (routes[index] != nullptr) forward_on_route(*routes[index], packets[index], now_s, now);
+    }
+    packets = packets.subspan(count);
+  }
+}
+
+// A packet in transit reads only its Traversal, and neither the rest of `route` nor `flow`.
+void Forwarder::forward_on_route(Route& route, Packet packet, double now_s, TimePoint now) {
+  if (packet.spec.payload_size > kMaxPayloadSize) return;
   if (packet.is_reversed()) return forward_answer(route, packet, now);
   const FlowSpec& flow = scenario_.flows[packet.flow_index];
-  if (flow.is_reflected && packet.kind == PacketKind::kTrigger && route.source)
+  if (packet.kind == PacketKind::kTrigger && flow.is_reflected && route.source)
     return route.source->reflect_request(packet.spec);
   const bool is_flow_packet = packet.kind == PacketKind::kFlow;
-  route.counts.offered += is_flow_packet && route.source && !packet.dequeued_before;
+  if (is_flow_packet && packet.hop_index == 0 && !packet.dequeued_before) ++route.counts.offered;
   if (packet.kind != PacketKind::kTrigger && !cross_network(route, packet, now, now_s)) return;
   if (route.forward.next_hop) {
     ++packet.hop_index;

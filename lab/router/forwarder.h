@@ -35,6 +35,8 @@ class Forwarder {
                         std::vector<Packet>& packets);
   // Takes the packet through this network. Ignores one whose path does not lead here.
   void forward_packet(Packet packet, double now_s, TimePoint now);
+  // Equivalent to forward_packet() for each element, but prefetches their routes.
+  void forward_packets(std::span<const Packet> packets, double now_s, TimePoint now);
   // Returns the "flows" of a "traffic" event for the time since the previous call.
   Json take_counts();
 
@@ -76,6 +78,9 @@ class Forwarder {
   using RouteKey = std::array<uint32_t, 3>;  // Flow, path and hop index.
 
   void add_route(const RouteKey& key);
+  // Returns null if the packet's path does not lead here.
+  Route* find_route(const Packet& packet) const;
+  void forward_on_route(Route& route, Packet packet, double now_s, TimePoint now);
   Crossing make_crossing(const std::string& link, Direction direction) const;
   void add_delay_queue(Direction direction, Crossing& crossing);
   // Returns false if a rule or a full link drops the packet, or a queue holds it. Only a packet

@@ -17,6 +17,8 @@ class OutputStream {
 
   std::string& get_buffer() { return buffer_; }
   void flush();
+  // Returns the flushed bytes that the socket has not accepted yet.
+  size_t get_backlog_bytes() const { return stream_ ? stream_->get_queued_bytes() : 0; }
   // The output stays in the buffer, as it would in the socket of a stalled connection.
   void skip_next_flush() { skips_flush_ = true; }
 

@@ -32,6 +32,7 @@ struct Packet {
   uint32_t flow_index = 0;
   uint32_t path_index = 0;
   uint32_t hop_index = 0;
+  float forwarded_s = 0;  // When the previous router began the tick that forwarded the packet.
   double sent_s = 0;
   double delivered_s = 0;
   PacketKind kind = PacketKind::kFlow;

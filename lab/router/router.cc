@@ -1,6 +1,7 @@
 #include "lab/router/router.h"
 
 #include <algorithm>
+#include <cstring>
 #include <list>
 
 #include "common/protocol_limits.h"
@@ -53,6 +54,14 @@ bool is_on_any_path(const Scenario& scenario, Asn asn) {
   });
 }
 
+// The largest values since the previous "traffic" event. lab/history-format.md describes them.
+struct RouterLateness {
+  Duration tick_delay{};
+  Duration tick_duration{};
+  double hop_delay_s = 0;
+  double packet_delay_s = 0;
+};
+
 class Router {
  public:
   Router(AsioLoop& loop, const Scenario& scenario, const Layout& layout, const ScenarioClock& clock,
@@ -64,7 +73,7 @@ class Router {
         clock_(clock),
         history_(layout.paths.get_history_file(), clock, history_queue),
         rules_(scenario.get_network(asn),
-               [this](const Json& fields) { history_.append("rule", fields); }),
+               [this](const Json& fields) { record_event("rule", fields, clock_.get_time_s()); }),
         captures_(scenario, layout.paths, asn),
         random_(scenario.seed ^ asn.value) {
     add_mirrors();
@@ -91,6 +100,16 @@ class Router {
     BackgroundSource source;
     OutputStream* mirror;
   };
+
+  // A lab on several hosts has no history queue, and its routers must not block on the disk.
+  void record_event(const char* type, Json fields, double time_s) {
+    if (layout_.hosts.names.empty()) return history_.append(type, fields, time_s);
+    loop_.run_blocking(
+        [this, type, fields = std::move(fields), time_s]() mutable {
+          history_.append(type, std::exchange(fields, {}), time_s);
+        },
+        nullptr);
+  }
 
   OutputStream* get_mirror(const std::string& link, Direction direction) {
     return &mirrors_.at(network_.probes.at(link).feeds[direction]);
@@ -124,12 +143,17 @@ class Router {
     const Endpoint& endpoint = layout_.networks.at(asn).router;
     OutputStream& stream = next_routers_.try_emplace(endpoint, loop_, endpoint).first->second;
     stream.start_connecting();
-    return [&stream](const Packet& packet) { stream.get_buffer() += encode_packets({&packet, 1}); };
+    return [this, &buffer = stream.get_buffer()](const Packet& packet) {
+      buffer += encode_packets({&packet, 1});
+      std::memcpy(&buffer[buffer.size() - sizeof(Packet) + offsetof(Packet, forwarded_s)],
+                  &tick_time_s_, sizeof(tick_time_s_));
+    };
   }
 
   void record_delivery(const Packet& packet) {
     captures_.add_packet(packet);
-    max_packet_delay_s_ = std::max(max_packet_delay_s_, packet.delivered_s - packet.sent_s);
+    lateness_.packet_delay_s =
+        std::max(lateness_.packet_delay_s, packet.delivered_s - packet.sent_s);
   }
 
   void hold_mirrors(double now_s) {
@@ -152,7 +176,12 @@ class Router {
 
   size_t receive_packets(std::string_view input) {
     if (packets_.empty()) schedule_tick(get_next_multiple(loop_.now(), tick_interval_));
-    return decode_packets(input, packets_);
+    const size_t first_index = packets_.size();
+    const size_t size = decode_packets(input, packets_);
+    // A stream's first packet is its oldest.
+    if (size > 0)
+      oldest_forwarded_s_ = std::min(oldest_forwarded_s_, packets_[first_index].forwarded_s);
+    return size;
   }
 
   void accept_enforcer(std::unique_ptr<TcpStream> stream) {
@@ -172,12 +201,15 @@ class Router {
     // The warm-up's traffic also runs while the daemons start, so no probe records its beginning.
     const double now_s = clock_.is_started() ? clock_.get_time_s() : -scenario_.warm_up_s;
 
-    max_tick_delay_ = std::max(max_tick_delay_, now - tick_due_time_);
+    lateness_.tick_delay = std::max(lateness_.tick_delay, now - tick_due_time_);
+    tick_time_s_ = static_cast<float>(now_s);
+    lateness_.hop_delay_s =
+        std::max(lateness_.hop_delay_s, now_s - std::exchange(oldest_forwarded_s_, INFINITY));
     rules_.advance_time(now, batch_interval_);
     if (now >= next_batch_time_) generate_batch(now, now_s);
     // Interleaves the paths, so that they compete evenly for a rule's tokens.
     std::ranges::shuffle(packets_, random_);
-    for (const Packet& packet : packets_) forwarder_->forward_packet(packet, now_s, now);
+    forwarder_->forward_packets(packets_, now_s, now);
     packets_.clear();
     hold_mirrors(now_s);
 
@@ -186,6 +218,7 @@ class Router {
     for (auto& [endpoint, router] : next_routers_) router.flush();
     captures_.flush(now_s);
     report_counts(now_s);
+    lateness_.tick_duration = std::max(lateness_.tick_duration, loop_.now() - now);
     schedule_tick(next_batch_time_);
   }
 
@@ -208,17 +241,23 @@ class Router {
     if (counted_since_s_ && std::floor(now_s) == std::floor(*counted_since_s_)) return;
     // The first call discards the counts from before the warm-up.
     const std::optional<double> start_s = std::exchange(counted_since_s_, now_s);
-    const Json flows = forwarder_->take_counts();
-    const Duration tick_delay = std::exchange(max_tick_delay_, {});
-    const double packet_delay_s = std::exchange(max_packet_delay_s_, 0);
-    if (!start_s || (flows.empty() && tick_delay < kMaxPathDelay)) return;
-    history_.append("traffic",
-                    {{"asn", network_.asn.value},
-                     {"start_s", *start_s},
-                     {"tick_delay_s", to_seconds(tick_delay)},
-                     {"packet_delay_s", packet_delay_s},
-                     {"flows", flows}},
-                    now_s);
+    Json flows = forwarder_->take_counts();
+    const RouterLateness lateness = std::exchange(lateness_, {});
+    if (!start_s || (flows.empty() &&
+                     std::max({to_seconds(lateness.tick_delay), to_seconds(lateness.tick_duration),
+                               lateness.hop_delay_s}) < to_seconds(kMaxPathDelay)))
+      return;
+    size_t backlog_bytes = 0;
+    for (const auto& [endpoint, mirror] : mirrors_) backlog_bytes += mirror.get_backlog_bytes();
+    Json fields = {{"asn", network_.asn.value},
+                   {"start_s", *start_s},
+                   {"tick_delay_s", to_seconds(lateness.tick_delay)},
+                   {"tick_duration_s", to_seconds(lateness.tick_duration)},
+                   {"hop_delay_s", lateness.hop_delay_s},
+                   {"packet_delay_s", lateness.packet_delay_s},
+                   {"mirror_backlog_bytes", backlog_bytes}};
+    fields["flows"] = std::move(flows);
+    record_event("traffic", std::move(fields), now_s);
   }
 
   AsioLoop& loop_;
@@ -240,8 +279,10 @@ class Router {
   std::list<std::unique_ptr<TcpStream>> router_streams_;
   std::optional<CommandStream> command_stream_;
 
-  std::vector<Packet> packets_;  // Received since the previous tick.
+  std::vector<Packet> packets_;          // Received since the previous tick.
+  float oldest_forwarded_s_ = INFINITY;  // Of `packets_`.
   WallTime tick_wall_time_;
+  float tick_time_s_ = 0;
   // Each interval costs one write per feed, so large labs use a longer one.
   const Duration background_interval_ =
       std::clamp<Duration>(std::ssize(scenario_.links) * 2ms, kIdleTickInterval, 1s);
@@ -249,9 +290,7 @@ class Router {
   Duration batch_interval_ = kIdleTickInterval;
   Timer tick_timer_;
   TimePoint tick_due_time_ = loop_.now();
-  // Both since the previous "traffic" event.
-  Duration max_tick_delay_{};
-  double max_packet_delay_s_ = 0;
+  RouterLateness lateness_;
   TimePoint previous_batch_time_ = loop_.now();
   TimePoint next_batch_time_;
   // The random phase spreads the routers' writes over the interval.

@@ -1,5 +1,6 @@
 #include "lab/report/timing.h"
 
+#include "lab/player/events.h"
 #include "report_fixture.h"
 
 namespace bifrost::lab {
@@ -16,6 +17,28 @@ TEST_F(TimingTest, PhasesCountFromTheAlert) {
   EXPECT_EQ(last_times_s["acknowledged"], 0.125);
   EXPECT_EQ(last_times_s["named"], 0.25);
   EXPECT_EQ(last_times_s["limited"], 0.5);
+}
+
+TEST_F(TimingTest, TimelineDatesANameOnTheScenarioClock) {
+  const Json timeline = Json::parse(R"({"events": [
+    {"event": "limit_placed", "unix_s": 1008, "asn": 64513, "link": "b-edge", "direction": "in"},
+    {"event": "entry_named", "unix_s": 1008, "asn": 64512, "link": "a-edge", "direction": "in"},
+    {"event": "entry_named", "unix_s": 1008.125, "asn": 64513, "link": "b-edge",
+     "direction": "in"}]})");
+  add_request("timeline", "timeline", 38,
+              describe_timeline({.id = "alert-0"}, timeline, WallTime(1000s)));
+  const IncidentReport incident = create_report().incidents.at(0);
+  EXPECT_EQ(incident.timeline_named_s, 0.125);
+  EXPECT_EQ(incident.named_s, 0.25);
+}
+
+TEST_F(TimingTest, TimelineExcusesNoLateOrMissingPoll) {
+  add_request("timeline", "timeline", 38, Json::parse(R"({"entries": [
+    {"asn": 64513, "link": "b-edge", "direction": "in", "named_s": 8.125}]})"));
+  events_["incident"]["t_s"] = 19;
+  EXPECT_THAT(list_broken_promises(), testing::Contains("deadline"));
+  events_.erase("incident");
+  EXPECT_EQ(create_report().incidents.at(0).timeline_named_s, std::nullopt);
 }
 
 TEST_F(TimingTest, IncidentWithoutALimitIsUnfinished) {
