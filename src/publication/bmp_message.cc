@@ -91,7 +91,7 @@ std::array<uint32_t, 2> read_add_path_modes(FieldReader open) {
 }
 
 void read_paths(FieldReader reader, size_t family, PathIdFamilies has_path_ids,
-                std::vector<BgpPath>& paths) {
+                std::vector<BgpPath>& paths, bool& has_trailing_bits) {
   while (reader.has_input()) {
     const uint32_t id = has_path_ids[family] ? reader.read_integer(4) : 0;
     IpAddress address{.is_ipv6 = family == 1};
@@ -99,6 +99,7 @@ void read_paths(FieldReader reader, size_t family, PathIdFamilies has_path_ids,
     reader.require(length <= address.get_bit_count());
     std::ranges::copy(reader.read_bytes((length + 7) / 8), address.bytes.begin());
     paths.push_back({make_prefix(address, std::min(length, address.get_bit_count())), id});
+    has_trailing_bits |= paths.back().prefix.address != address;
   }
 }
 
@@ -132,7 +133,8 @@ Result<std::optional<BmpMessage>> parse_bmp_message(std::string_view input) {
                     input.substr(kBmpHeaderBytes, size - kBmpHeaderBytes), size};
 }
 
-Result<BmpPeer> parse_bmp_peer(std::string_view body) {
+Result<BmpPeer> parse_bmp_peer(const BmpMessage& message) {
+  const std::string_view body = message.body;
   bool is_malformed = false;
   FieldReader reader(body, is_malformed);
   const uint32_t type = reader.read_integer(1);
@@ -143,7 +145,10 @@ Result<BmpPeer> parse_bmp_peer(std::string_view body) {
   if (is_malformed) return make_input_error("a per-peer header has only {} bytes", body.size());
   BmpPeer peer{.id = std::string(1, char(type)).append(distinguisher).append(address),
                .payload = reader.get_remainder()};
-  if (type == kGlobalPeer && (flags & kOutboundFlag) == 0) {
+  // A Peer Up or Peer Down applies to all tables of the session (RFC 8671, section 6.3).
+  const bool is_outbound =
+      message.type == BmpMessageType::kRouteMonitoring && (flags & kOutboundFlag) != 0;
+  if (type == kGlobalPeer && !is_outbound) {
     peer.table = (flags & kPostPolicyFlag) != 0 ? BmpTable::kPostPolicy : BmpTable::kPrePolicy;
     peer.has_two_octet_asns = (flags & kTwoOctetFlag) != 0;
   } else if (type == kLocalRibPeer && distinguisher.find_first_not_of('\0') == std::string::npos) {
@@ -174,7 +179,7 @@ Result<BgpUpdate> parse_route_monitoring(const BmpPeer& peer, PathIdFamilies has
   FieldReader body = read_bgp_body(message, kBgpUpdate);
   BgpUpdate update;
   BgpUpdate four_octet_path;
-  read_paths(body.read_sized_field(2), 0, has_path_ids, update.withdrawn);
+  read_paths(body.read_sized_field(2), 0, has_path_ids, update.withdrawn, update.has_trailing_bits);
   for (FieldReader attributes = body.read_sized_field(2); attributes.has_input();) {
     const uint32_t flags = attributes.read_integer(1);
     const uint32_t type = attributes.read_integer(1);
@@ -191,10 +196,11 @@ Result<BgpUpdate> parse_route_monitoring(const BmpPeer& peer, PathIdFamilies has
       if (!family) continue;
       if (type == kReachableAttribute) value.read_bytes(value.read_integer(1) + 1);  // Next hop.
       read_paths(value, *family, has_path_ids,
-                 type == kReachableAttribute ? update.announced : update.withdrawn);
+                 type == kReachableAttribute ? update.announced : update.withdrawn,
+                 update.has_trailing_bits);
     }
   }
-  read_paths(body, 0, has_path_ids, update.announced);
+  read_paths(body, 0, has_path_ids, update.announced, update.has_trailing_bits);
   if (is_malformed)
     return make_input_error("an UPDATE of {} bytes is malformed", peer.payload.size());
   if (update.origin == kTransitionAsn) update.origin = four_octet_path.origin;

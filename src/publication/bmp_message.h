@@ -51,6 +51,7 @@ struct BgpPath {
 struct BgpUpdate {
   std::vector<BgpPath> withdrawn;
   std::vector<BgpPath> announced;
+  bool has_trailing_bits = false;  // A prefix had bits set beyond its length.
   bool has_empty_as_path = true;
   std::optional<Asn> origin;  // Absent for an empty path, or one that ends in a set.
   std::vector<std::string_view> communities;  // Standard and large ones, in their wire format.
@@ -58,7 +59,7 @@ struct BgpUpdate {
 
 // Returns the first message of `input`, or nullopt if it is incomplete.
 Result<std::optional<BmpMessage>> parse_bmp_message(std::string_view input);
-Result<BmpPeer> parse_bmp_peer(std::string_view body);
+Result<BmpPeer> parse_bmp_peer(const BmpMessage& message);
 // These take the peer of a Peer Up and of a Route Monitoring message.
 Result<PathIdFamilies> parse_peer_up(const BmpPeer& peer);
 Result<BgpUpdate> parse_route_monitoring(const BmpPeer& peer, PathIdFamilies has_path_ids);

@@ -55,12 +55,15 @@ class BmpSession {
 
   Result<> handle_message(const BmpMessage& message);
   Result<> handle_update(const BmpPeer& header, const Peer& peer);
+  Result<BgpUpdate> parse_update(const BmpPeer& header, const Peer& peer);
   bool passes_filter(const BgpUpdate& update) const;
   bool has_prefix(const Prefix& prefix) const;
   void remove_routes(uint32_t peer_index);
 
   const RouteFilter filter_;
   std::map<std::string, Peer> peers_;
+  // By the latest UPDATE that was valid only with path identifiers, or only without.
+  std::map<BmpTable, bool> omits_path_ids_;
   uint32_t next_peer_index_ = 1;
   std::set<Route> routes_;
   Counters counters_;

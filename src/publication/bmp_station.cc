@@ -12,6 +12,12 @@ constexpr Duration kBmpPublicationInterval = 1s;
 // BMP does not mark the end of a router's whole table. It has ended once no retained prefix has
 // arrived for this long.
 constexpr Duration kRetentionTimeout = 10s;
+// Below kRetentionTimeout, so that an interrupted transfer is not taken for the whole table.
+constexpr Duration kBmpKeepaliveTimeout = 8s;
+// A change reaches the replicas at different times.
+constexpr Duration kTableComparisonDelay = 10s;
+// Bounds the router's load if the replicas' tables always differ, as with different filters.
+constexpr Duration kMinTableRefreshInterval = 10min;
 
 std::string format_bmp_source(const IpAddress& router) {
   return fmt::format("{}{}", kBmpSourcePrefix, router);
@@ -101,7 +107,9 @@ void BmpStation::accept_connection(std::unique_ptr<TcpStream> stream) {
   const Publication* published = exchange_.find_own_publication(router.source);
   router.session.emplace(get_filter(),
                          published ? join_chunks(published->chunks) : std::vector<Prefix>());
+  router.final_prefixes.reset();
   router.stream = std::move(stream);
+  router.stream->enable_keepalive(kBmpKeepaliveTimeout);
   router.stream->start(
       {.on_data = [this, &router](std::string_view input) { return handle_input(router, input); },
        .on_closed = [this,
@@ -115,12 +123,12 @@ void BmpStation::accept_connection(std::unique_ptr<TcpStream> stream) {
 size_t BmpStation::handle_input(Router& router, std::string_view input) {
   const BmpSession::Counters before = router.session->get_counters();
   const Result<size_t> consumed_count = router.session->consume_input(input);
+  const BmpSession::Counters& after = router.session->get_counters();
+  if (after.change_count != before.change_count) router.task.request_run();
   if (!consumed_count) {
     close_connection(router, consumed_count.error().message);
     return input.size();
   }
-  const BmpSession::Counters& after = router.session->get_counters();
-  if (after.change_count != before.change_count) router.task.request_run();
   if (after.confirmed_count != before.confirmed_count) extend_retention(router);
   if (after.malformed_count != before.malformed_count) {
     static FaultCounter counter("bmp_malformed_total", "Reads with a malformed BMP message.");
@@ -148,14 +156,17 @@ void BmpStation::close_connection(Router& router, std::string_view cause) {
               fmt::format("router {} has no BMP session, so its published prefixes are not "
                           "updated here: {}",
                           router.address, cause));
+  if (router.session && !router.task.is_idle())
+    router.final_prefixes = router.session->list_prefixes();
   router.retention_timer.cancel();
+  router.comparison_timer.cancel();
   router.session.reset();
   router.stream.reset();
   update_gauge();
 }
 
 void BmpStation::start_publication(Router& router, std::function<void()> on_done) {
-  if (!router.session) return on_done();
+  if (!router.session && !router.final_prefixes) return on_done();
   const auto chunks = std::make_shared<ChunkList>();
   const Publication* published = exchange_.find_own_publication(router.source);
   // A publication may have arrived since the connection, for example after the loss of a disk.
@@ -163,7 +174,8 @@ void BmpStation::start_publication(Router& router, std::function<void()> on_done
       published->content.manager() != exchange_.get_local_node().name) {
     *chunks = published->chunks;
   }
-  const auto prefixes = std::make_shared<std::vector<Prefix>>(router.session->list_prefixes());
+  const auto prefixes = std::make_shared<std::vector<Prefix>>(
+      router.session ? router.session->list_prefixes() : *std::exchange(router.final_prefixes, {}));
   run_in_background_(
       [chunks, prefixes] {
         std::vector<Prefix> united;
@@ -186,11 +198,29 @@ void BmpStation::handle_publication(const std::string& source) {
   if (router == routers_.end()) {
     if (writer == local_node || !roster_.get()->check_membership(writer))
       publish_source(source, {});
-  } else if (router->second.session) {
-    router->second.task.request_run();
+  } else if (!router->second.session) {
+    if (!published->signing_key) publish_source(source, published->chunks);
   } else if (!published->signing_key) {
-    publish_source(source, published->chunks);
+    router->second.task.request_run();
+  } else {
+    router->second.comparison_timer = loop_.schedule(
+        std::max(loop_.now() + kTableComparisonDelay, router->second.next_refresh_time) -
+            loop_.now(),
+        [this, router] { refresh_conflicting_table(router->second); });
   }
+}
+
+// Either table may be the stale one. The router sends its current table on the next connection.
+void BmpStation::refresh_conflicting_table(Router& router) {
+  const Publication* published = exchange_.find_own_publication(router.source);
+  if (published == nullptr || router.is_retaining || !router.task.is_idle() ||
+      join_chunks(published->chunks) == router.session->list_prefixes()) {
+    return;
+  }
+  router.next_refresh_time = loop_.now() + kMinTableRefreshInterval;
+  close_connection(router,
+                   fmt::format("its table differs from the one that manager {} has published",
+                               published->content.manager()));
 }
 
 void BmpStation::publish_source(const std::string& source, ChunkList chunks) {

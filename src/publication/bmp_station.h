@@ -1,6 +1,7 @@
 // Accepts the routers' BMP connections, and publishes each router's routes as one source. Any
 // replica that the router reaches may publish them. While none is connected, they stay in force: a
-// flood that breaks the connection must not end its own limits.
+// flood that breaks the connection must not end its own limits. A session may be stale
+// without a sign, so a replica publishes only what it has just received.
 #pragma once
 
 #include "publication/bmp_session.h"
@@ -38,6 +39,10 @@ class BmpStation {
     std::optional<BmpSession> session;
     Timer retention_timer;
     bool is_retaining = false;
+    // The table of a session that has ended before its last change was published.
+    std::optional<std::vector<Prefix>> final_prefixes;
+    Timer comparison_timer;
+    TimePoint next_refresh_time = TimePoint::min();
     CoalescingTask task;
   };
 
@@ -49,6 +54,7 @@ class BmpStation {
   void close_connection(Router& router, std::string_view cause);
   void start_publication(Router& router, std::function<void()> on_done);
   void handle_publication(const std::string& source);
+  void refresh_conflicting_table(Router& router);
   void publish_source(const std::string& source, ChunkList chunks);
 
   AsioLoop& loop_;

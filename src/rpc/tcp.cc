@@ -128,6 +128,13 @@ class StreamState : public std::enable_shared_from_this<StreamState> {
             get_queued_bytes() + unsent_bytes, 1ms * info.tcpi_last_data_sent};
   }
 
+  void enable_keepalive(Duration timeout) {
+    set_native_option(socket_, IPPROTO_TCP, TCP_KEEPIDLE, 1);
+    set_native_option(socket_, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+    set_native_option(socket_, IPPROTO_TCP, TCP_USER_TIMEOUT, int(timeout / 1ms));
+    socket_.set_option(Socket::keep_alive(true));
+  }
+
   const Socket& get_socket() const { return socket_; }
 
  private:
@@ -270,6 +277,7 @@ class AsioStream final : public TcpStream {
   void write(std::string_view bytes) override { state_->write(bytes); }
   size_t get_queued_bytes() const override { return state_->get_queued_bytes(); }
   SendProgress get_send_progress() const override { return state_->get_send_progress(); }
+  void enable_keepalive(Duration timeout) override { state_->enable_keepalive(timeout); }
   void set_reading_paused(bool is_paused) override { state_->set_reading_paused(is_paused); }
 
   Endpoint get_local_endpoint() const override {

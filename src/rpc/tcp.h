@@ -48,6 +48,10 @@ class TcpStream {
   virtual size_t get_queued_bytes() const = 0;
   virtual SendProgress get_send_progress() const { return {get_queued_bytes()}; }
 
+  // For a connected stream that only reads. Sends a TCP keepalive probe after each second without
+  // input, and closes the stream when the peer has acknowledged none for `timeout`.
+  virtual void enable_keepalive(Duration /*timeout*/) {}
+
   // For backpressure.
   virtual void set_reading_paused(bool is_paused) = 0;
 

@@ -2,44 +2,11 @@
 
 #include <gmock/gmock.h>
 
-#include <boost/algorithm/hex.hpp>
-
-#include "dataplane/bgp_communities.h"
+#include "tests/unit/publication/bmp_encoding.h"
 #include "tests/unit/publication/test_prefixes.h"
 
 namespace bifrost {
 namespace {
-
-constexpr uint8_t kPostPolicy = 0x40;
-
-std::string decode_hex(std::string text) {
-  std::erase(text, ' ');
-  return boost::algorithm::unhex(text);
-}
-
-std::string add_length(const std::string& bytes, size_t length_size) {
-  return encode_bgp_integer(bytes.size(), length_size) + bytes;
-}
-
-std::string encode_bgp(uint8_t type, const std::string& body) {
-  return std::string(16, '\xff') + encode_bgp_integer(19 + body.size(), 2) + char(type) + body;
-}
-
-std::string encode_bmp(BmpMessageType type, const std::string& payload, uint8_t peer = 1,
-                       uint8_t flags = kPostPolicy, uint8_t peer_type = 0) {
-  const std::string body = std::string{char(peer_type), char(flags)} + std::string(23, 0) +
-                           char(peer) + std::string(16, 0) + payload;
-  return "\x03" + encode_bgp_integer(6 + body.size(), 4) + char(type) + body;
-}
-
-// The arguments are hexadecimal.
-std::string encode_update(const char* withdrawn, const std::string& attributes, const char* nlri) {
-  return encode_bgp(2, add_length(decode_hex(withdrawn), 2) +
-                           add_length(decode_hex(attributes), 2) + decode_hex(nlri));
-}
-
-const std::string kPathFrom65001 = "40020a 0202 0000fc00 0000fde9";
-const std::string kPathFrom65002 = "400206 0201 0000fdea";
 
 class BmpSessionTest : public testing::Test {
  protected:
@@ -55,6 +22,12 @@ class BmpSessionTest : public testing::Test {
   void send_update(const std::string& update, uint8_t peer = 1, uint8_t flags = kPostPolicy,
                    uint8_t peer_type = 0) {
     send_bytes(encode_bmp(BmpMessageType::kRouteMonitoring, update, peer, flags, peer_type));
+  }
+  // Negotiates ADD-PATH for IPv4 and IPv6.
+  void send_add_path_peer_up(uint8_t flags = kPostPolicy) {
+    const std::string open =
+        encode_bgp(1, decode_hex("04 0001 005a 01010101 0c 020a 4508 00010103 00020103"));
+    send_bytes(encode_bmp(BmpMessageType::kPeerUp, std::string(20, 0) + open + open, 1, flags));
   }
   void expect_prefixes(const std::vector<std::string>& expected) {
     EXPECT_EQ(session_.list_prefixes(), parse_prefixes(expected));
@@ -133,6 +106,36 @@ TEST_F(BmpSessionTest, RetainedPrefixLastsOnlyIfTheRouterAnnouncesItAgain) {
   EXPECT_EQ(session.list_prefixes().size(), 2);
   session.drop_retained_prefixes();
   EXPECT_EQ(session.list_prefixes(), parse_prefixes({"10.0.1.0/24"}));
+}
+
+TEST_F(BmpSessionTest, ReadsAmbiguousPrefixesOfARouterThatOmitsPathIdentifiers) {
+  send_add_path_peer_up();
+  // The first of these precede any UPDATE that is valid in only one format.
+  for (const char* nlri : {"190a000200", "180a0003 180a0004", "180a0001", "190a000500"})
+    send_update(encode_update("", kPathFrom65001, nlri));
+  send_update(encode_update(
+      "", kPathFrom65001 + "900e001c 000201 10 20010db8000000000000000000000001 00 303fff0210abcd",
+      ""));
+  send_update(encode_update("190a000500", "", ""));
+  expect_prefixes(
+      {"10.0.1.0/24", "10.0.2.0/25", "10.0.3.0/24", "10.0.4.0/24", "3fff:210:abcd::/48"});
+}
+
+TEST_F(BmpSessionTest, ReadsAmbiguousPrefixesOfARouterThatSendsPathIdentifiers) {
+  send_add_path_peer_up();
+  for (const char* nlri : {"0a000001 180a0001", "00000001 180a0002", "180a0003 180a0004"})
+    send_update(encode_update("", kPathFrom65001, nlri));
+  send_update(encode_update("", kPathFrom65001, "00000001 00 00"));  // Truncated.
+  expect_prefixes({"10.0.1.0/24", "10.0.2.0/24", "10.0.4.0/24"});
+  EXPECT_EQ(session_.get_counters().malformed_count, 1);
+}
+
+TEST_F(BmpSessionTest, IgnoresTheOutboundFlagOfPeerUpAndPeerDown) {
+  send_add_path_peer_up(0x10);
+  send_update(encode_update("", kPathFrom65001, "00000001 180a0001"));
+  expect_prefixes({"10.0.1.0/24"});
+  send_bytes(encode_bmp(BmpMessageType::kPeerDown, "\x04", 1, 0x10));
+  expect_prefixes({});
 }
 
 }  // namespace
