@@ -96,6 +96,10 @@ class DigestStoreImpl final : public DigestStore {
     return directions_[direction].open_bucket->add_writer();
   }
 
+  void remove_writer(Direction direction, const DigestWriter& writer) override {
+    directions_[direction].open_bucket->remove_writer(writer);
+  }
+
   void rotate_bucket(Direction direction, TimePoint next_start) override {
     DirectionState& state = directions_[direction];
     Bucket bucket = get_open_bucket(direction);

@@ -81,8 +81,10 @@ class DigestStore {
   // Like a crash, drops what is not yet acknowledged. No callback runs afterward.
   virtual ~DigestStore() = default;
 
-  // Create one per thread and direction, not per connection. It lives as long as the store.
+  // Create one per thread and direction, not per connection. It lives until remove_writer().
   virtual DigestWriter& add_writer(Direction direction) = 0;
+  // Frees the spare staging memory of `writer`. What it has appended stays.
+  virtual void remove_writer(Direction direction, const DigestWriter& writer) = 0;
 
   // Closes the open bucket now and opens one that starts at `next_start`. Every packet that
   // arrived before `next_start` must have been appended, or reported with add_gap(). Call it for

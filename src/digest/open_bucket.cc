@@ -109,6 +109,13 @@ DigestWriter& OpenBucket::add_writer() {
   return *writers_.emplace_back(std::make_unique<Writer>(*this));
 }
 
+void OpenBucket::remove_writer(const DigestWriter& writer) {
+  std::erase_if(writers_, [&](const auto& each) { return each.get() == &writer; });
+  const std::scoped_lock lock(area_mutex_);
+  for (; spare_areas_.size() > kAreasPerWriter * writers_.size(); --area_count_)
+    spare_areas_.pop_back();
+}
+
 const KeyedHash& OpenBucket::get_hash() const {
   return generation_->hash;
 }

@@ -31,6 +31,7 @@ class OpenBucket {
   ~OpenBucket();
 
   DigestWriter& add_writer();
+  void remove_writer(const DigestWriter& writer);
 
   const KeyedHash& get_hash() const;
   const std::shared_ptr<const ProtectedSpace>& get_protected_space() const;

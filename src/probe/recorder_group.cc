@@ -30,6 +30,9 @@ void RecorderGroup::remove_recorder(const PacketSink& sink) {
     for (const CoverageGap& gap : progress->new_gaps) add_gap(direction, gap);
     add_gap(direction,
             {wire::GAP_REASON_INPUT_DISCONNECTED, progress->drained_through, loop_.now()});
+    (*recorder)->visit_recording(direction, [&](const Recording& recording) {
+      store_.remove_writer(direction, recording.writer);
+    });
   }
   recorders_.erase(recorder);
 }

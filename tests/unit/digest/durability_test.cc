@@ -253,6 +253,16 @@ TEST_F(MemoryLimitTest, DefaultAllowsForEveryCaptureThread) {
   EXPECT_EQ(answer.disk_bucket_count, 0);
 }
 
+TEST_F(MemoryLimitTest, RemovedWriterFreesItsStagingMemory) {
+  options.link_rate = PacketRate{500'000};
+  restart_process();
+  const size_t initial_bytes = store->get_memory_usage_bytes();
+  const DigestWriter& writer = store->add_writer(wire::DIRECTION_IN);
+  ASSERT_GT(store->get_memory_usage_bytes(), initial_bytes);
+  store->remove_writer(wire::DIRECTION_IN, writer);
+  EXPECT_EQ(store->get_memory_usage_bytes(), initial_bytes);
+}
+
 TEST_F(MemoryLimitTest, ReadFailureIsAGap) {
   const DegradedModeCounter counter("read_failed");
   const PacketGroup group = record_buckets(10, 10'000)[0];
