@@ -30,7 +30,6 @@ void record_store_failure(const Clock& clock, const Error& error) {
 }  // namespace
 
 Result<> RevocationStore::open_directory(const std::filesystem::path& directory) {
-  BIFROST_TRY(create_private_directories(directory));
   std::error_code error;
   for (const auto& file : std::filesystem::directory_iterator(directory, error)) {
     if (file.path().extension() != ".pem") continue;
@@ -39,7 +38,8 @@ Result<> RevocationStore::open_directory(const std::filesystem::path& directory)
     if (!lists) record_store_failure(loop_, lists.error());
     for (const RevocationList& list : lists.value_or(std::vector<RevocationList>())) add_list(list);
   }
-  if (error) {
+  // The first write creates the directory, so that a full disk prevents no start.
+  if (error && error != std::errc::no_such_file_or_directory) {
     return make_error(ErrorCode::kIo, "cannot list {}: {}", directory.native(), error.message());
   }
   directory_ = directory;
@@ -93,7 +93,8 @@ void RevocationStore::start_write(const Certificate& ca_certificate) {
   };
   loop_.run_blocking(
       [=, path = directory_ / get_list_file_name(ca_certificate)] {
-        *result = write_file_atomically(path, content);
+        *result = create_private_directories(path.parent_path());
+        if (*result) *result = write_file_atomically(path, content);
       },
       [=, this] {
         if (!*result) record_store_failure(loop_, result->error());

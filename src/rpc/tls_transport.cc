@@ -68,6 +68,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   }
 
   void set_peers(const PeerAddresses& addresses) override {
+    close_moved_nodes(addresses);
     for (auto& [node, peer] : peers_) peer.address.reset();
     std::vector<std::string> hosts;
     for (const auto& [node, address] : addresses) {
@@ -336,6 +337,21 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     for (const ConnectionPointer& connection : list_established_connections(peers_)) {
       connection->apply_pending_certificate();
       close_if_revoked(*connection);
+    }
+  }
+
+  // A process at the previous address of a probe or an enforcer may still run. A connection to a
+  // manager stays, because it may be the only path of the roster that has the new address.
+  void close_moved_nodes(const PeerAddresses& addresses) {
+    for (const auto& [node, address] : addresses) {
+      const auto peer = peers_.find(node);
+      if (node.role == Role::kManager || peer == peers_.end() || !peer->second.dialer ||
+          peer->second.address == address) {
+        continue;
+      }
+      peer->second.dialer->cancel_attempts();
+      if (const ConnectionPointer connection = peer->second.connection)
+        connection->close(fmt::format("its address has changed to {}", address));
     }
   }
 

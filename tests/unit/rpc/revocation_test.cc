@@ -103,6 +103,16 @@ TEST_F(CertificateRevocationTest, StoreKeepsTheUnionOfAllListsAcrossARestart) {
   run_for(10ms);  // Ends the write that uses the directory.
 }
 
+TEST_F(CertificateRevocationTest, StoreCreatesItsDirectoryOnlyForAWrite) {
+  const std::filesystem::path path = directory_.get_path() / "revocations";
+  RevocationStore store(loop_);
+  ASSERT_TRUE(store.open_directory(path));
+  EXPECT_FALSE(std::filesystem::exists(path));
+  EXPECT_TRUE(store.add_list(sign_list(kAsnA, {{"1"}})));
+  run_for(10ms);  // Each run of the loop waits for its blocking work.
+  EXPECT_FALSE(std::filesystem::is_empty(path));
+}
+
 TEST_F(CertificateRevocationTest, StoreBoundsTheListsOfOneCa) {
   RevocationStore store(loop_);
   for (size_t number = 1; number <= RevocationStore::kMaxListsPerCa + 1; ++number) {

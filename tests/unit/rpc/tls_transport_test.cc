@@ -306,5 +306,15 @@ TEST_F(TlsTransportTest, LargeAllianceSendsFewerHeartbeatsAndStillDetectsAFrozen
   EXPECT_TRUE(run_until([&] { return !acceptor_.is_responsive(kManagerA); }));
 }
 
+TEST_F(TlsTransportTest, DialsTheNewAddressOfAProbeWhosePreviousProcessStillRuns) {
+  TestNode& previous = start_node(kProbeA);
+  TestNode& moved = start_node(kProbeA);
+  ASSERT_TRUE(connect_nodes(dialer_, previous));
+  set_as_peers(dialer_, previous);
+  EXPECT_THAT(dialer_.connection_changes, ElementsAre(true));
+  ASSERT_TRUE(connect_nodes(dialer_, moved));
+  EXPECT_TRUE(run_until([&] { return !previous.is_connected(kManagerA); }));
+}
+
 }  // namespace
 }  // namespace bifrost
