@@ -280,14 +280,16 @@ Result<> move_pins(const std::filesystem::path& source, const std::filesystem::p
     return {};
   BIFROST_ASSIGN(const FileDescriptor source_lock, lock_pin_directory(source));
   BIFROST_ASSIGN(const FileDescriptor target_lock, lock_pin_directory(target));
-  std::vector<std::filesystem::path> paths = list_own_pins(source);
+  const std::vector<std::filesystem::path> own_paths = list_own_pins(source);
+  std::vector<std::filesystem::path> paths = own_paths;
   std::ranges::copy(list_stages_paths(source), std::back_inserter(paths));
   for (const std::filesystem::path& path : paths) {
     const FileDescriptor object(bpf_obj_get(path.c_str()));
     if (!object) return make_system_error("open", path.native());
     BIFROST_TRY(replace_pin(object.get(), target / path.filename()));
-    unlink(path.c_str());
   }
+  // A probe that keeps `source` as its pin_directory finds its dispatcher by the stages.
+  for (const std::filesystem::path& path : own_paths) unlink(path.c_str());
   return {};
 }
 

@@ -1,6 +1,7 @@
 // Sends real frames over veth pairs.
 #include "dataplane/xdp_limiter.h"
 
+#include <bpf/bpf.h>
 #include <gmock/gmock.h>
 #include <linux/if_ether.h>
 #include <poll.h>
@@ -12,6 +13,7 @@
 #include "dataplane/xdp_data_plane.h"
 #include "tests/support/simulated_loop.h"
 #include "tests/unit/dataplane/xdp_fixture.h"
+#include "xdp/xdp_dispatcher.h"
 
 namespace bifrost {
 namespace {
@@ -186,6 +188,17 @@ TEST_F(XdpLimiterTest, ChangedPinDirectoryKeepsRulesAndDetachingForgetsThem) {
   EXPECT_EQ(count_delivered(), 20);
   restart_limiter();
   EXPECT_TRUE(list_rules().empty());
+}
+
+TEST_F(XdpLimiterTest, ChangedPinDirectoryLeavesAProbesStagesInBoth) {
+  restart_limiter();
+  limiter_.reset();
+  const FileDescriptor stages(bpf_map_create(BPF_MAP_TYPE_PROG_ARRAY, "stages", 4, 4, 2, nullptr));
+  ASSERT_TRUE(replace_pin(stages.get(), get_stages_path(config_.pin_directory, 99, 1)));
+  const auto previous = std::exchange(config_.pin_directory, file_system_.get_path() / "next");
+  ASSERT_TRUE(move_pins(previous, config_.pin_directory));
+  EXPECT_TRUE(XdpDispatcher::find(previous, 99, 1));
+  EXPECT_TRUE(XdpDispatcher::find(config_.pin_directory, 99, 1));
 }
 
 TEST_F(XdpLimiterTest, CounterOfAnExpiredRuleIsReportedOnce) {
