@@ -1440,6 +1440,7 @@ components:
             properties:
               link: {type: string}
               kind: {type: string}
+              has_enforcer: {type: boolean}
               receiving: {type: boolean, description: False while its exporter is silent.}
         has_unprobed_edge_links: {type: boolean, description: Floods from such links are limited outbound.}
         replicas: {type: array, items: {$ref: "#/components/schemas/PeerManager"}}

@@ -28,6 +28,9 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 - [Capture waited for the write of the stream count](bug-stream-count-write-blocks-capture.md)
 - [A summary omitted the gap of a lagging input](bug-summary-omits-input-lag.md)
 - [A probe deleted segments that it could not read](bug-unreadable-segment-deleted.md)
+- [A probe's reload closed working inputs](bug-probe-reload-not-atomic.md)
+- [Each reload that changed an input leaked 127 MiB](bug-reload-leaks-staging-memory.md)
+- [One flipped bit in `rates.sqlite` kept a probe from starting](bug-damaged-rates-prevent-start.md)
 
 ## Traces and paths
 
@@ -264,6 +267,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 - [A slow socket router is disconnected without end](bug-slow-socket-router.md)
 - [Two tc enforcers replace each other's filter](bug-tc-enforcers-replace-filter.md)
 - [A tc filter for ARP ends the limits on its interface](bug-unrelated-tc-filter.md)
+- [An enforcer's new `pin_directory` kept a probe from restarting](bug-moved-pins-prevent-probe-start.md)
 
 ## Aggregates
 
@@ -372,6 +376,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 - [A takeover gave a crowd the rate test](bug-takeover-rate-tests-crowd.md)
 - [Replicas that share an overload take an incident from each other repeatedly](bug-takeovers-flap-under-overload.md)
 - [A change got 200 although the log lacked it](bug-unstored-change-acknowledged.md)
+- [Backups kept failing after a full disk was freed](bug-database-stays-locked.md)
 
 ## Revocations and approvals
 
@@ -454,6 +459,12 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 - [`roster install` installed a roster that the manager refuses](bug-roster-install-ignores-accepted-version.md)
 - [A member's removal is ignored or undone](bug-roster-removal-lost.md)
 - [A manager with a stalled disk ignored a member's removal](bug-stalled-disk-delays-removal.md)
+- [BMP from FRR published wrong prefixes for a peer with ADD-PATH](bug-bmp-add-path.md)
+- [A BMP Peer Down with the O flag was ignored](bug-bmp-outbound-flag.md)
+- [A replica with a dead BMP session republished its old table for good](bug-stale-bmp-session.md)
+- [The link commands ignored probes with several links](bug-link-commands-and-shared-probes.md)
+- [A reload ignored a node's new address while its previous process ran](bug-reload-ignores-new-address.md)
+- [`config check` passed files from which a daemon cannot work](bug-config-check-passes-unusable-files.md)
 
 ## Hostile input and resource limits
 
@@ -490,6 +501,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 - [Concurrent uploads exceed 256 MiB](bug-upload-memory.md)
 - [One member stalls another's probes for all victims](bug-watches-stall-probe.md)
 - [A webhook's token crossed the network unencrypted](bug-webhook-token-unencrypted.md)
+- [An exchange's member export could stop a manager](bug-ixf-file-stops-manager.md)
 
 ## Console, metrics, notifications and `doctor`
 
@@ -511,6 +523,10 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 - [`bifrost_unlimited_entries` was 0 while an unreachable ingress passed the flood](bug-unlimited-gauge-omits-unreachable-entry.md)
 - [Webhook identifiers were repeated, or differed between replicas](bug-webhook-identifiers.md)
 - [Webhook notifications are lost or repeated](bug-webhook-notifications-lost.md)
+- [Some changes were neither reloaded nor reported](bug-unreported-pending-restart.md)
+- [The API's certificate expired without a warning](bug-api-certificate-expiry.md)
+- [`doctor` passed a sampled link without an enforcer](bug-doctor-passes-unusable-links.md)
+- [Nothing reported an enforcer that could not store registers](bug-enforcer-register-errors-unreported.md)
 
 ## Upgrades and downgrades
 
@@ -525,6 +541,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 - [The upgrade from 0.3.0 closed an open incident](bug-upgrade-closes-open-incident.md)
 - [An upgrade from 0.3.0 ended outbound nftables limits for about a second](bug-upgrade-removes-outbound-rule.md)
 - [The victim's upgrade undid another member's revocation](bug-upgrade-undoes-revocation.md)
+- [No daemon started after an upgrade on a full disk](bug-upgrade-on-full-disk.md)
 
 ## Tests and checkers
 

@@ -47,6 +47,7 @@ Json list_sampled_links(const ProbeClient& probes) {
     if (!link.is_sampled) continue;
     links.push_back({{"link", link.id.value},
                      {"kind", to_string(link.kind)},
+                     {"has_enforcer", !link.enforcer_name.empty()},
                      {"receiving", flows != nullptr && flows->is_receiving(link.id)}});
   }
   return links;

@@ -4,12 +4,15 @@
 
 #include <set>
 
+#include "app/api_certificate_monitor.h"
 #include "app/enforcer_config.h"
+#include "app/listen_addresses.h"
 #include "app/manager_config.h"
 #include "app/probe_config.h"
 #include "common/command.h"
 #include "common/files.h"
 #include "onboarding/member_layout.h"
+#include "roster/revocation_list.h"
 
 namespace bifrost {
 namespace {
@@ -41,16 +44,72 @@ Result<> check_secret_permissions(const path& file) {
       file.native(), file.parent_path().native());
 }
 
+Result<> check_expiry(const path& file, WallTime expiry_time, Duration warning_period) {
+  const WallTime now = SystemClock().wall_now();
+  if (expiry_time < now) return make_input_error("{} has expired", file.native());
+  if (expiry_time < now + warning_period)
+    fmt::print("warning: {} expires in {} hours\n", file.native(), (expiry_time - now) / 1h);
+  return {};
+}
+
+// A daemon applies the lists of its ca_file, and those that it has stored from its peers.
+Result<> check_not_revoked(const NodeConfig& config, const CertifiedKey& node) {
+  BIFROST_ASSIGN(const SerialNumber serial_number, get_serial_number(node.certificate));
+  std::vector<path> files = {config.tls.ca_file};
+  std::error_code ignored;
+  for (const path& file :
+       std::filesystem::directory_iterator(config.data_directory / "revocations", ignored)) {
+    files.push_back(file);
+  }
+  for (const path& file : files) {
+    for (const RevocationList& list :
+         read_revocation_lists(file).value_or(std::vector<RevocationList>())) {
+      if (!list.serial_numbers.contains(serial_number) ||
+          !verify_credentials({{list.ca_certificate}, node}, SystemClock().wall_now())) {
+        continue;
+      }
+      return make_input_error("{} is revoked by {}; copy the node's new certificate to this host",
+                              config.tls.certificate_file.native(), file.native());
+    }
+  }
+  return {};
+}
+
 Result<TlsCredentials> check_credentials(const NodeConfig& config) {
   BIFROST_ASSIGN(TlsCredentials credentials, load_credentials(config));
   BIFROST_TRY(check_secret_permissions(config.tls.key_file));
+  BIFROST_TRY(check_not_revoked(config, credentials.node));
   BIFROST_ASSIGN(const WallTime expiry_time, get_expiry_time(credentials.node.certificate));
-  const Duration remaining_time = expiry_time - SystemClock().wall_now();
-  if (remaining_time < kExpiryWarningPeriod) {
-    fmt::print("warning: {} expires in {} hours\n", config.tls.certificate_file.native(),
-               remaining_time / 1h);
-  }
+  BIFROST_TRY(check_expiry(config.tls.certificate_file, expiry_time, kExpiryWarningPeriod));
   return credentials;
+}
+
+Result<> check_manager_addresses(const ManagerConfig& config) {
+  std::map<std::string, NodeId> nodes;
+  for (const auto& [node, address] : config.own_nodes) {
+    const auto [other, is_new] = nodes.emplace(to_string(address), node);
+    if (is_new) continue;
+    return make_input_error("{}: {} and {} have the same address {}", config.node.file.native(),
+                            other->second, node, address);
+  }
+  std::vector<ListenAddress> addresses = {{"api.listen", config.api.listen}};
+  if (config.bmp.listen) addresses.push_back({"bmp.listen", *config.bmp.listen});
+  return check_listen_addresses(config.node, std::move(addresses));
+}
+
+Result<NodeConfig> check_probe_addresses(const ProbeConfig& config) {
+  std::vector<ListenAddress> addresses;
+  for (size_t index = 0; index < config.inputs.size(); ++index) {
+    if (const auto* stream = std::get_if<PcapStreamConfig>(&config.inputs[index].source))
+      addresses.push_back({fmt::format("input {}", index + 1), stream->listen});
+  }
+  BIFROST_TRY(check_listen_addresses(config.node, std::move(addresses)));
+  return config.node;
+}
+
+Result<NodeConfig> check_enforcer_addresses(const EnforcerConfig& config) {
+  BIFROST_TRY(check_listen_addresses(config.node, {}));
+  return config.node;
 }
 
 // Checks that neighbors, which know only the roster, will accept this manager.
@@ -89,6 +148,9 @@ Result<> check_manager_files(const ManagerConfig& config) {
   if (config.api.tls) {
     BIFROST_TRY(check_tls_files(*config.api.tls));
     BIFROST_TRY(check_secret_permissions(config.api.tls->key_file));
+    BIFROST_ASSIGN(const WallTime expiry_time, read_expiry_time(*config.api.tls));
+    BIFROST_TRY(
+        check_expiry(config.api.tls->certificate_file, expiry_time, kApiExpiryWarningPeriod));
   }
   BIFROST_ASSIGN(const Membership membership,
                  read_membership(config.roster, config.node.id.asn, config.node.data_directory));
@@ -106,16 +168,17 @@ Result<NodeConfig> check_file(const path& file, bool is_syntax_only) {
   BIFROST_ASSIGN(const TomlTable root, read_toml_file(file));
   if (root.contains("roster") || root.contains("api")) {
     BIFROST_ASSIGN(const ManagerConfig config, parse_manager_config(root));
+    BIFROST_TRY(check_manager_addresses(config));
     if (!is_syntax_only) BIFROST_TRY(check_manager_files(config));
     return config.node;
   }
-  const auto get_node = [](const auto& config) { return config.node; };
   Result<NodeConfig> node = make_input_error(
       "{}:1: expected [roster] for a manager, [[inputs]] for a probe or [dataplane] for an "
       "enforcer; a roster is checked by `bifrost roster verify`",
       file.native());
-  if (root.contains("inputs")) node = read_probe_config(root).map(get_node);
-  if (root.contains("dataplane")) node = read_enforcer_config(root).map(get_node);
+  if (root.contains("inputs")) node = read_probe_config(root).and_then(check_probe_addresses);
+  if (root.contains("dataplane"))
+    node = read_enforcer_config(root).and_then(check_enforcer_addresses);
   if (node && !is_syntax_only) BIFROST_TRY(check_credentials(*node));
   return node;
 }

@@ -57,6 +57,15 @@ Result<> reload_links(const EnforcerConfig& initial, DataPlane& data_plane) {
   return {};
 }
 
+std::vector<std::string> list_bgp_passwords(const EnforcerConfig& config) {
+  std::vector<std::string> passwords;
+  if (const auto* flowspec = std::get_if<FlowSpecConfig>(&config.data_plane)) {
+    for (const auto& router : flowspec->routers) passwords.push_back(router.peer.tcp.md5_password);
+  }
+  std::erase(passwords, "");
+  return passwords;
+}
+
 }  // namespace
 
 Result<> run_enforcer(const std::filesystem::path& config_path) {
@@ -90,14 +99,21 @@ Result<> run_enforcer(const std::filesystem::path& config_path) {
   EnforcerRegisterStorage register_storage(config.node.data_directory / "registers.sqlite");
   // The data plane uses the loop's background thread, and a stalled disk must delay no rule change.
   boost::asio::thread_pool register_writer(1);
-  RegisterReplica registers(
-      loop, runtime->get_transport(), register_storage, {},
+  const RegisterWriteFunction write_registers =
       make_register_write_function(register_storage, [&](const auto& work, const auto& on_done) {
         boost::asio::post(register_writer, [&loop, work, on_done] {
           work();
           loop.post(on_done);
         });
-      }));
+      });
+  RegisterReplica registers(loop, runtime->get_transport(), register_storage, {},
+                            [&](RegisterUpdate update, const auto& on_done) {
+                              write_registers(std::move(update),
+                                              [&service, on_done](const Result<>& result) {
+                                                service.set_register_write_failed(!result);
+                                                on_done(result);
+                                              });
+                            });
   BIFROST_TRY(registers.start());
   RosterRelay roster_relay(runtime->get_transport());
   runtime->add_health_check([&] { return service.check_health(); });
@@ -105,6 +121,10 @@ Result<> run_enforcer(const std::filesystem::path& config_path) {
     return reload_links(config, *data_plane).map([&] {
       service.set_links(data_plane->list_links());
     });
+  });
+  runtime->add_restart_check("password_file", [&] {
+    const auto reloaded = read_toml_file(config_path).and_then(read_enforcer_config);
+    return reloaded && list_bgp_passwords(*reloaded) != list_bgp_passwords(config);
   });
   runtime->run();
   return {};

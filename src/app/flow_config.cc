@@ -1,5 +1,6 @@
 #include "app/flow_config.h"
 
+#include "app/listen_addresses.h"
 #include "common/ifindex.h"
 
 namespace bifrost {
@@ -39,18 +40,6 @@ void read_exporters(const TomlTable& flows, FlowConfig& config) {
     for (const uint32_t ifindex : table.get_list("ignored_ifindexes", parse_ifindex))
       exporter->second.ignored_ifindexes.insert(ifindex);
   }
-}
-
-// An IPv6 wildcard also receives IPv4. Names are not resolved, and the kernel chooses port 0.
-bool has_common_port(const Endpoint& left, const Endpoint& right) {
-  const auto covers = [](const Endpoint& outer, const Endpoint& inner) {
-    const Result<IpAddress> address = parse_address(outer.host);
-    const Result<IpAddress> other = parse_address(inner.host);
-    if (!address) return outer.host == inner.host;
-    if (address->bytes != IpAddress().bytes) return other && *address == *other;
-    return address->is_ipv6 || (other && !other->is_ipv6);
-  };
-  return left.port != 0 && left.port == right.port && (covers(left, right) || covers(right, left));
 }
 
 // A manager also receives datagrams on the port of its own `listen`.

@@ -47,13 +47,13 @@ std::string read_enforcer_name(const TomlTable& table,
 }
 
 Link read_link(const TomlTable& table, Asn local_asn,
-               const std::vector<std::string>& enforcer_names) {
+               const std::vector<std::string>& enforcer_names, IxfFileCache* ixf_cache) {
   Link link{.id = {table.get_name("id")},
             .kind = table.get("kind", parse_link_kind),
             .probe = table.get_optional("probe", parse_endpoint),
             .enforcer_name = read_enforcer_name(table, enforcer_names)};
   if (link.is_member_link()) link.peer_asn = table.get("peer_asn", parse_asn);
-  link.peer_table = read_peer_table(table, link.kind, local_asn);
+  link.peer_table = read_peer_table(table, link.kind, local_asn, ixf_cache);
   if (table.contains("circuit_id")) {
     link.circuit_id = normalize_text(table.get_name("circuit_id"));
     if (!link.is_member_link()) {
@@ -87,9 +87,7 @@ void read_link_probes(const TomlTable& table, const PeerAddresses& own_nodes, As
   link.probe = own_nodes.at({local_asn, Role::kProbe, names.front()});
 }
 
-}  // namespace
-
-Result<ManagerConfig> parse_manager_config(const TomlTable& root) {
+Result<ManagerConfig> read_manager_tables(const TomlTable& root, IxfFileCache* ixf_cache) {
   ManagerConfig config{.node = read_node_config(root, Role::kManager),
                        .roster = read_roster_config(root),
                        .rpki = read_rpki_config(root),
@@ -107,7 +105,7 @@ Result<ManagerConfig> parse_manager_config(const TomlTable& root) {
   size_t probed_link_count = 0;
   std::set<std::pair<Asn, std::string>> circuits;
   for (const TomlTable& table : root.get_tables("links")) {
-    Link& link = config.links.emplace_back(read_link(table, local_asn, enforcer_names));
+    Link& link = config.links.emplace_back(read_link(table, local_asn, enforcer_names, ixf_cache));
     if (!link.circuit_id.empty() && !circuits.emplace(link.peer_asn, link.circuit_id).second) {
       table.reject_value("circuit_id", "another link with this peer_asn has the same circuit_id");
     }
@@ -129,8 +127,18 @@ Result<ManagerConfig> parse_manager_config(const TomlTable& root) {
   return config;
 }
 
-Result<ManagerConfig> read_manager_config(const std::filesystem::path& path) {
-  return read_toml_file(path).and_then(parse_manager_config);
+}  // namespace
+
+Result<ManagerConfig> parse_manager_config(const TomlTable& root) {
+  return read_manager_tables(root, nullptr);
+}
+
+Result<ManagerConfig> read_manager_config(const std::filesystem::path& path,
+                                          IxfFileCache& ixf_cache) {
+  BIFROST_ASSIGN(const TomlTable root, read_toml_file(path));
+  Result<ManagerConfig> config = read_manager_tables(root, &ixf_cache);
+  ixf_cache.report_errors();
+  return config;
 }
 
 }  // namespace bifrost

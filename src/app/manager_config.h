@@ -5,6 +5,7 @@
 
 #include "api/api_config.h"
 #include "api/webhook_sender.h"
+#include "app/ixf_export.h"
 #include "app/node_config.h"
 #include "app/publication_config.h"
 #include "catalog/prefix_settings.h"
@@ -35,7 +36,9 @@ struct ManagerConfig {
   PeerAddresses own_nodes;
 };
 
-Result<ManagerConfig> read_manager_config(const std::filesystem::path& path);
+Result<ManagerConfig> read_manager_config(const std::filesystem::path& path,
+                                          IxfFileCache& ixf_cache);
+// Here a faulty ixf_file is an error.
 Result<ManagerConfig> parse_manager_config(const TomlTable& root);
 
 }  // namespace bifrost

@@ -6,6 +6,7 @@
 #include "api/api_server.h"
 #include "api/lease_sampler.h"
 #include "api/webhook_notifier.h"
+#include "app/api_certificate_monitor.h"
 #include "app/daemon_commands.h"
 #include "app/flow_listener.h"
 #include "app/manager_config.h"
@@ -24,6 +25,27 @@ namespace {
 // A connection that a new roster ends may be the only path of that roster. A removed replica also
 // keeps its probes and enforcers, and accepts changes, until it has fetched it.
 constexpr Duration kPeerRemovalDelay = 5s;
+constexpr Duration kEmptyWriteInterval = 10s;
+
+// A database that was opened on a full disk excludes backups until a write finds free space, and an
+// idle manager writes nothing. Otherwise an empty write does not access the disk.
+void schedule_empty_write(EventLoop& loop, EventStorage& storage, Timer& timer) {
+  timer = loop.schedule_coalesced(kEmptyWriteInterval, [&] {
+    loop.run_blocking([&] { std::ignore = storage.write({}); },
+                      [&] { schedule_empty_write(loop, storage, timer); });
+  });
+}
+
+void add_restart_files(const ManagerConfig& config, NodeRuntime& runtime) {
+  if (const auto& webhook = config.webhook) {
+    runtime.add_restart_file("webhook.token_file", webhook->token_file);
+    runtime.add_restart_file("webhook.ca_file", webhook->ca_file);
+  }
+  if (const auto& oidc = config.api.oidc) {
+    runtime.add_restart_file("api.oidc.client_secret_file", oidc->provider.client_secret_file);
+    runtime.add_restart_file("api.oidc.ca_file", oidc->provider.ca_file);
+  }
+}
 
 void apply_settings(const ManagerConfig& config, Manager& manager) {
   manager.get_probes().set_links(config.links);
@@ -59,9 +81,11 @@ Result<> check_history(const ReplicatedLog& log) {
 }  // namespace
 
 Result<> run_manager(const std::filesystem::path& config_path) {
-  BIFROST_ASSIGN(const ManagerConfig config, read_manager_config(config_path));
+  IxfFileCache ixf_cache;
+  BIFROST_ASSIGN(const ManagerConfig config, read_manager_config(config_path, ixf_cache));
   const std::filesystem::path& data_directory = config.node.data_directory;
   BIFROST_ASSIGN(const auto runtime, NodeRuntime::create(config.node));
+  add_restart_files(config, *runtime);
   AsioLoop& loop = runtime->get_loop();
   TlsTransport& transport = runtime->get_transport();
 
@@ -102,6 +126,8 @@ Result<> run_manager(const std::filesystem::path& config_path) {
   audit_certificates(config.node, publications.get_audit());
   BIFROST_ASSIGN(const auto api,
                  ApiServer::start(config.api, loop, manager, roster, roster_loader->get_signer()));
+  std::optional<ApiCertificateMonitor> api_certificate;
+  if (config.api.tls) api_certificate.emplace(loop, *config.api.tls);
   LeaseSampler lease_sampler(manager);
   BIFROST_TRY(manager.start());
   SettingsAuditor settings_auditor(config.node, manager.get_log());
@@ -125,11 +151,14 @@ Result<> run_manager(const std::filesystem::path& config_path) {
   BIFROST_TRY(open_flow_ports(config));
   if (flows) flows->get_collector().set_config(config.flows);
   ManagerMetrics metrics(manager);
+  Timer empty_write_timer;
+  schedule_empty_write(loop, *storage, empty_write_timer);
 
   runtime->add_health_check([&]() -> Result<> {
     if (const auto& error = manager.get_registers().get_write_error())
       return tl::unexpected(*error);
     BIFROST_TRY(roster_loader->check_signing_key());
+    if (api_certificate) BIFROST_TRY(api_certificate->check_health());
     return check_history(manager.get_log());
   });
   runtime->add_reload_handler([&] {
@@ -137,10 +166,11 @@ Result<> run_manager(const std::filesystem::path& config_path) {
     audit_certificates(config.node, publications.get_audit());
   });
   runtime->add_settings_reloader("[api], [policy], [[prefixes]] and [[links]]", [&]() -> Result<> {
-    BIFROST_ASSIGN(const ManagerConfig reloaded, read_manager_config(config_path));
+    BIFROST_ASSIGN(const ManagerConfig reloaded, read_manager_config(config_path, ixf_cache));
     BIFROST_TRY(open_flow_ports(reloaded));
     BIFROST_TRY(api->reload(reloaded.api));
     // Nothing fails from here on.
+    if (api_certificate) api_certificate->read_certificate();
     if (flows) flows->get_collector().set_config(reloaded.flows);
     apply_settings(reloaded, manager);
     settings_auditor.record_reload(reloaded.node);

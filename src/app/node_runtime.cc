@@ -8,7 +8,6 @@
 #include <csignal>
 
 #include "app/node_logging.h"
-#include "app/pending_restart.h"
 #include "common/files.h"
 #include "common/metrics.h"
 #include "common/recent_warnings.h"
@@ -35,6 +34,7 @@ struct NodeRuntime::State {
   std::unique_ptr<HttpServer> metrics_server;
   std::vector<std::function<void()>> reload_handlers;
   std::vector<std::function<Result<>()>> health_checks;
+  RestartChecks restart_checks;
   prometheus::Counter& reload_failures =
       get_counter("tls_reload_failures_total", "Reloads of the TLS files that were refused.");
 
@@ -58,7 +58,7 @@ struct NodeRuntime::State {
       spdlog::error("TLS reload failed, keeping the old certificate: {}", result.error().message);
     }
     for (const auto& handler : reload_handlers) handler();
-    report_pending_restart(config);
+    report_pending_restart(config, restart_checks);
   }
 
   Result<> check_health() const {
@@ -109,7 +109,7 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const NodeConfig& confi
   BIFROST_ASSIGN(state->transport, TlsTransport::create(state->loop, config.listen, credentials));
   BIFROST_TRY(state->transport->open_revocation_directory(config.data_directory / "revocations"));
   BIFROST_TRY(state->load_revocation_lists());
-  report_pending_restart(config);
+  report_pending_restart(config, {});
   if (config.metrics_listen) BIFROST_TRY(state->start_metrics_server());
   return std::unique_ptr<NodeRuntime>(new NodeRuntime(std::move(state)));
 }
@@ -131,10 +131,18 @@ void NodeRuntime::add_reload_handler(std::function<void()> handler) {
 }
 
 void NodeRuntime::add_settings_reloader(std::string settings, std::function<Result<>()> reload) {
-  prometheus::Counter& failures =
-      get_counter("config_reload_failures_total", "Reloads of settings that failed.");
-  add_reload_handler([&failures, settings = std::move(settings), reload = std::move(reload)] {
-    const Result<> result = reload();
+  add_asynchronous_reloader(
+      std::move(settings),
+      [reload = std::move(reload)](const ReloadCallback& on_done) { on_done(reload()); });
+}
+
+void NodeRuntime::add_asynchronous_reloader(std::string settings,
+                                            std::function<void(ReloadCallback)> reload) {
+  auto& failures = get_counter("config_reload_failures_total", "Reloads of settings that failed.");
+  auto& gauge = get_gauge("config_reload_failed", "1 if the latest reload of settings failed.");
+  const auto report_result = [&failures, &gauge,
+                              settings = std::move(settings)](const Result<>& result) {
+    gauge.Set(result ? 0 : 1);
     if (result) {
       clear_warning("reload");
       return spdlog::info("reloaded {}", settings);
@@ -142,7 +150,18 @@ void NodeRuntime::add_settings_reloader(std::string settings, std::function<Resu
     failures.Increment();
     set_warning("reload",
                 fmt::format("keeping the previous {}: {}", settings, result.error().message));
-  });
+  };
+  add_reload_handler(std::bind_front(std::move(reload), report_result));
+}
+
+void NodeRuntime::add_restart_check(std::string setting, std::function<bool()> is_changed) {
+  state_->restart_checks.emplace(std::move(setting), std::move(is_changed));
+}
+
+void NodeRuntime::add_restart_file(const std::string& setting, const std::filesystem::path& file) {
+  if (file.empty()) return;
+  const auto read_content = [file] { return read_file(file).value_or(""); };
+  add_restart_check(setting, [=, initial = read_content()] { return read_content() != initial; });
 }
 
 void NodeRuntime::add_health_check(std::function<Result<>()> check) {

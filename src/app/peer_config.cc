@@ -1,8 +1,5 @@
 #include "app/peer_config.h"
 
-#include "app/ixf_export.h"
-#include "common/files.h"
-
 namespace bifrost {
 namespace {
 
@@ -14,21 +11,17 @@ std::string read_peer_description(const TomlTable& table) {
   return sanitize_peer_description(text);
 }
 
-std::map<MacAddress, PeerName> read_exported_peers(const TomlTable& link) {
+IxfPeers read_exported_peers(const TomlTable& link, IxfFileCache* ixf_cache) {
   if (!link.contains("ixf_file")) return {};
   const std::filesystem::path path = link.get_path("ixf_file");
-  const Result<std::string> text = read_file(path);
-  if (!text) {
-    link.reject_value("ixf_file", text.error().message);
-    return {};
-  }
-  auto peers = parse_ixf_export(*text);
+  if (ixf_cache != nullptr) return ixf_cache->read_peers(path);
+  Result<IxfPeers> peers = read_ixf_file(path);
   if (peers) return std::move(*peers);
-  link.reject_value("ixf_file", fmt::format("{}: {}", path.native(), peers.error().message));
+  link.reject_value("ixf_file", peers.error().message);
   return {};
 }
 
-std::map<MacAddress, PeerName> read_ixp_peers(const TomlTable& link) {
+std::map<MacAddress, PeerName> read_ixp_peers(const TomlTable& link, IxfFileCache* ixf_cache) {
   std::map<MacAddress, PeerName> peers;
   for (const TomlTable& table : link.get_tables("peers")) {
     const PeerName name{table.get("asn", parse_asn), read_peer_description(table)};
@@ -40,7 +33,8 @@ std::map<MacAddress, PeerName> read_ixp_peers(const TomlTable& link) {
       }
     }
   }
-  peers.merge(read_exported_peers(link));  // The entries of the link itself take precedence.
+  // The entries of the link itself take precedence.
+  peers.merge(read_exported_peers(link, ixf_cache));
   return peers;
 }
 
@@ -54,11 +48,11 @@ void reject_peer_settings(const TomlTable& link, std::initializer_list<const cha
 }  // namespace
 
 std::shared_ptr<const PeerTable> read_peer_table(const TomlTable& link, LinkKind kind,
-                                                 Asn local_asn) {
+                                                 Asn local_asn, IxfFileCache* ixf_cache) {
   if (kind == wire::LINK_KIND_IXP) {
     reject_peer_settings(link, {"peer_asn", "description"},
                          "a link with kind = \"ixp\" names its peers in peers or ixf_file");
-    return std::make_shared<PeerTable>(PeerTable{.ixp_peers = read_ixp_peers(link)});
+    return std::make_shared<PeerTable>(PeerTable{.ixp_peers = read_ixp_peers(link, ixf_cache)});
   }
   reject_peer_settings(link, {"peers", "ixf_file"}, "is only for a link with kind = \"ixp\"");
   if (kind != wire::LINK_KIND_CUSTOMER && kind != wire::LINK_KIND_EXTERNAL) {

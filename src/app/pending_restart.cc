@@ -20,7 +20,7 @@ bool is_reloaded_setting(Role role, std::string_view name) {
   });
 }
 
-void report_pending_restart(const NodeConfig& config) {
+void report_pending_restart(const NodeConfig& config, const RestartChecks& checks) {
   const Result<TomlTable> root = read_toml_file(config.file);
   if (!root) return set_warning("restart_pending", "cannot restart: " + root.error().message);
   std::vector<std::pair<std::string, std::string>> differences;
@@ -29,6 +29,9 @@ void report_pending_restart(const NodeConfig& config) {
   std::set<std::string> names;
   for (const auto& [name, value] : differences) {
     if (!is_reloaded_setting(config.id.role, name)) names.insert(name);
+  }
+  for (const auto& [name, is_changed] : checks) {
+    if (is_changed()) names.insert(name);
   }
   get_gauge("config_restart_pending", "1 if a reload has found changes that need a restart.")
       .Set(names.empty() ? 0 : 1);

@@ -8,7 +8,10 @@ namespace bifrost {
 // `name` is a key of NodeConfig::settings.
 bool is_reloaded_setting(Role role, std::string_view name);
 
-// Compares the file with `config`, and updates the warning and the metric.
-void report_pending_restart(const NodeConfig& config);
+// For the changes that the settings' text does not show. Each returns true for a changed setting.
+using RestartChecks = std::map<std::string, std::function<bool()>>;
+
+// Compares the file with `config`, runs `checks`, and updates the warning and the metric.
+void report_pending_restart(const NodeConfig& config, const RestartChecks& checks);
 
 }  // namespace bifrost

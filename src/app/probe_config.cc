@@ -1,5 +1,7 @@
 #include "app/probe_config.h"
 
+#include <net/if.h>
+
 #include <algorithm>
 #include <bit>
 #include <cmath>
@@ -180,7 +182,7 @@ void read_input_sizing(const TomlTable& table, const ProbeLinkConfig* link, Pack
   const PacketRate rate = has_own_rate ? link->sizing->link_rate : probe_rate;
   const bool is_fast = rate > kMaxInlineRate;
   auto* const xdp = std::get_if<XdpInputOptions>(&input.source);
-  auto* const live = xdp != nullptr ? xdp : std::get_if<AfPacketOptions>(&input.source);
+  auto* const live = input.find_live_options();
   const size_t queue_count =
       live != nullptr && is_fast ? count_receive_queues(live->interface_name) : 1;
   // XDP rings wake no thread, and the event loop sleeps for up to 1 s.
@@ -225,6 +227,22 @@ void read_links(const TomlTable& root, const std::vector<NamedInput>& inputs, Pr
 }
 
 }  // namespace
+
+const AfPacketOptions* InputConfig::find_live_options() const {
+  const AfPacketOptions* xdp = std::get_if<XdpInputOptions>(&source);
+  return xdp != nullptr ? xdp : std::get_if<AfPacketOptions>(&source);
+}
+
+AfPacketOptions* InputConfig::find_live_options() {
+  return const_cast<AfPacketOptions*>(std::as_const(*this).find_live_options());
+}
+
+std::optional<std::string> InputConfig::find_absent_interface() const {
+  const AfPacketOptions* options = find_live_options();
+  if (options == nullptr || if_nametoindex(options->interface_name.c_str()) != 0)
+    return std::nullopt;
+  return options->interface_name;
+}
 
 Result<ProbeConfig> read_probe_config(const TomlTable& root) {
   ProbeConfig config{read_node_config(root, Role::kProbe)};

@@ -27,6 +27,11 @@ struct InputConfig {
 
   bool operator==(const InputConfig&) const = default;
   bool is_split() const { return get_frame_options().split_rule != SplitRule::kNone; }
+  // Null for a pcap stream.
+  const AfPacketOptions* find_live_options() const;
+  AfPacketOptions* find_live_options();
+  // The name of the interface that the input reads, if the host does not have it.
+  std::optional<std::string> find_absent_interface() const;
   const FrameOptions& get_frame_options() const {
     return std::visit([](const auto& options) -> const FrameOptions& { return options.frames; },
                       source);

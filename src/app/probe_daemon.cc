@@ -11,9 +11,14 @@ Result<> run_probe(const std::filesystem::path& config_path) {
   BIFROST_ASSIGN(const auto process,
                  ProbeProcess::start(runtime->get_loop(), runtime->get_transport(), config));
   runtime->add_health_check([&] { return process->check_inputs(); });
-  runtime->add_settings_reloader("[[links]] and [[inputs]]", [&] {
-    return read_config().and_then(std::bind_front(&ProbeProcess::reload_links, process.get()));
+  bool needs_restart = false;
+  runtime->add_asynchronous_reloader("[[links]] and [[inputs]]", [&](const auto& on_done) {
+    Result<ProbeConfig> reloaded = read_config();
+    if (!reloaded) return on_done(tl::unexpected(reloaded.error()));
+    needs_restart = !process->check_reloadable(*reloaded);
+    process->reload_links(std::move(*reloaded), on_done);
   });
+  runtime->add_restart_check("[[links]] or [[inputs]]", [&] { return needs_restart; });
   runtime->run();
   return {};
 }

@@ -1,7 +1,6 @@
 #include "app/probe_input.h"
 
 #include <fmt/ranges.h>
-#include <net/if.h>
 #include <sys/socket.h>
 
 #include <ranges>
@@ -113,14 +112,6 @@ Result<> ProbeInput::open_readers(const std::filesystem::path& data_directory) {
   descriptor_watch_ =
       loop_.watch_descriptor(reader.get_descriptor(), [&reader] { reader.drain(); });
   return {};
-}
-
-std::optional<std::string> ProbeInput::find_absent_interface() const {
-  const AfPacketOptions* options = std::get_if<AfPacketOptions>(&config_.source);
-  if (options == nullptr) options = std::get_if<XdpInputOptions>(&config_.source);
-  if (options == nullptr || if_nametoindex(options->interface_name.c_str()) != 0)
-    return std::nullopt;
-  return options->interface_name;
 }
 
 std::vector<std::unique_ptr<CaptureInput>> ProbeInput::take_readers() {

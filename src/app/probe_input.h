@@ -25,8 +25,6 @@ class ProbeInput {
   void set_links(const std::map<LinkId, CarriedLink>& links);
   // Until this succeeds, drain() reports a gap.
   Result<> open_readers(const std::filesystem::path& data_directory);
-  // The name of the interface that the input reads, if the host does not have it.
-  std::optional<std::string> find_absent_interface() const;
   // Set while the readers are to be opened as soon as their interface exists.
   bool awaits_interface() const { return awaits_interface_; }
   void set_awaits_interface(bool value) { awaits_interface_ = value; }

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "app/capture_threads.h"
+#include "app/input_reload.h"
 #include "common/recent_warnings.h"
 #include "digest/degraded_mode.h"
 
@@ -14,12 +15,16 @@ namespace {
 
 constexpr Duration kSnapshotSyncInterval = 5s;
 constexpr Duration kInterfacePollInterval = 500ms;
+// Opening or closing an input blocks for tens of milliseconds. The loop drains the other inputs and
+// answers queries in between.
+constexpr Duration kReloadStepInterval = 5ms;
 
 }  // namespace
 
 ProbeProcess::ProbeProcess(AsioLoop& loop, Transport& transport, const ProbeConfig& config)
     : loop_(loop),
       node_(config.node),
+      config_(config),
       store_options_(config.store),
       service_options_(config.service),
       multiplexer_(transport) {
@@ -35,68 +40,106 @@ Result<std::unique_ptr<ProbeProcess>> ProbeProcess::start(AsioLoop& loop, Transp
   BIFROST_ASSIGN(auto file_system, open_file_system(config.node.data_directory / "segments"));
   BIFROST_ASSIGN(const auto segment_files, file_system->list_files());
   BIFROST_ASSIGN(process->segments_, SegmentStore::open(loop, std::move(file_system), boot_id));
-  BIFROST_TRY(process->apply_config(config, !segment_files.empty()));
+  BIFROST_TRY(process->add_links(config));
+  process->replace_inputs(config);
+  for (ProbeInput* input : std::exchange(process->unopened_inputs_, {}))
+    BIFROST_TRY(process->open_input(*input, !segment_files.empty()));
+  process->start_links();
   process->poll_absent_interfaces();
   process->update_coverage_gauge();
   return process;
 }
 
-Result<> ProbeProcess::reload_links(const ProbeConfig& config) {
-  return apply_config(config, false);
+void ProbeProcess::reload_links(ProbeConfig config, std::function<void(const Result<>&)> on_done) {
+  reloads_.push_back({std::move(config), std::move(on_done)});
+  if (reloads_.size() == 1) start_reload();
 }
 
-Result<> ProbeProcess::apply_config(const ProbeConfig& config, bool accepts_absent_interfaces) {
-  BIFROST_TRY(check_reloadable(config));
-  const TimePoint start_time = loop_.now();
-  for (const ProbeLinkConfig& link : config.links) {
-    if (!links_.contains(link.id)) BIFROST_TRY(add_link(link));
+void ProbeProcess::start_reload() {
+  Reload& reload = reloads_.front();
+  reload.result = check_reloadable(reload.config);
+  if (reload.result) {
+    reload.result =
+        prepare_inputs(config_.inputs, service_options_.max_mirror_delay, reload.config.inputs);
   }
-
-  // The threads pause only for this block, and their rings and sockets hold the packets meanwhile.
-  stop_threads();
-  std::vector<std::unique_ptr<CaptureInput>> removed_readers = replace_inputs(config);
-  remove_unlisted_links(config);
-  start_threads();
-
-  removed_readers.clear();  // A new input may listen on the same address.
-  Result<> result;
-  for (const auto& input : inputs_) {
-    if (input->has_readers() || input->awaits_interface()) continue;
-    if (const auto name = input->find_absent_interface(); name && accepts_absent_interfaces) {
-      spdlog::error("interface {} is absent; its links have a gap until it exists", *name);
-      input->set_awaits_interface(true);
-      continue;
-    }
-    if (Result<> opened = input->open_readers(node_.data_directory); !opened) result = opened;
-  }
-  stop_threads();
-  start_threads();
-  for (auto& [id, link] : links_) {
-    if (std::exchange(link.is_started, true)) continue;
-    // The store's own gap ends when it is open, and its recorders are created later.
-    for (const Direction direction : kDirections) {
-      link.store->add_gap(direction, {wire::GAP_REASON_NOT_RECORDING, start_time, loop_.now()});
-    }
-    multiplexer_.start_link(id);
-  }
-  return result;
+  if (reload.result) reload.result = add_links(reload.config);
+  if (reload.result) replace_inputs(reload.config);
+  continue_reload();
 }
 
-void ProbeProcess::poll_absent_interfaces() {
-  bool has_new_readers = false;
-  for (const auto& input : inputs_) {
-    if (!input->awaits_interface() || input->find_absent_interface()) continue;
-    const Result<> result = input->open_readers(node_.data_directory);
-    if (!result) spdlog::error("{}; reload the probe to try again", result.error().message);
-    input->set_awaits_interface(!result && input->find_absent_interface());
-    has_new_readers |= result.has_value();
+void ProbeProcess::continue_reload() {
+  Reload& reload = reloads_.front();
+  if (!removed_readers_.empty()) {
+    removed_readers_.pop_back();  // A new input may listen on the same address.
+  } else if (!unopened_inputs_.empty()) {
+    const Result<> result = open_input(*unopened_inputs_.front(), !reload.result);
+    unopened_inputs_.pop_front();
+    if (!result && reload.result) {
+      reload.result = result;
+      replace_inputs(config_);
+    } else if (!result) {
+      spdlog::error("{}; reload the probe to try again", result.error().message);
+    }
+  } else {
+    return finish_reload();
   }
-  if (has_new_readers) {
+  reload_timer_ = loop_.schedule(kReloadStepInterval, [this] { continue_reload(); });
+}
+
+void ProbeProcess::finish_reload() {
+  Reload reload = std::move(reloads_.front());
+  reloads_.pop_front();
+  if (reload.result) config_ = std::move(reload.config);
+  remove_unlisted_links(config_);
+  start_links();
+  poll_absent_interfaces();
+  reload.on_done(reload.result);
+  if (!reloads_.empty()) reload_timer_ = loop_.schedule(0s, [this] { start_reload(); });
+}
+
+Result<> ProbeProcess::open_input(ProbeInput& input, bool accepts_absent_interface) {
+  if (const auto name = input.get_config().find_absent_interface();
+      name && accepts_absent_interface) {
+    spdlog::error("interface {} is absent; its links have a gap until it exists", *name);
+    input.set_awaits_interface(true);
+    return {};
+  }
+  BIFROST_TRY(input.open_readers(node_.data_directory));
+  if (input.get_config().thread_count > 0) {
     stop_threads();
     start_threads();
   }
+  return {};
+}
+
+void ProbeProcess::poll_absent_interfaces() {
+  for (const auto& input : inputs_) {
+    if (!input->awaits_interface() || input->get_config().find_absent_interface()) continue;
+    const Result<> result = open_input(*input, false);
+    if (!result) spdlog::error("{}; reload the probe to try again", result.error().message);
+    input->set_awaits_interface(!result && input->get_config().find_absent_interface());
+  }
   if (std::ranges::any_of(inputs_, &ProbeInput::awaits_interface))
     interface_timer_ = loop_.schedule(kInterfacePollInterval, [this] { poll_absent_interfaces(); });
+}
+
+Result<> ProbeProcess::add_links(const ProbeConfig& config) {
+  for (const ProbeLinkConfig& link : config.links) {
+    if (!links_.contains(link.id)) BIFROST_TRY(add_link(link));
+  }
+  return {};
+}
+
+void ProbeProcess::start_links() {
+  for (auto& [id, link] : links_) {
+    const std::optional<TimePoint> creation_time = std::exchange(link.creation_time, {});
+    if (!creation_time) continue;
+    // The store's own gap ends when it is open, and its recorders are created later.
+    for (const Direction direction : kDirections) {
+      link.store->add_gap(direction, {wire::GAP_REASON_NOT_RECORDING, *creation_time, loop_.now()});
+    }
+    multiplexer_.start_link(id);
+  }
 }
 
 Result<> ProbeProcess::check_reloadable(const ProbeConfig& config) const {
@@ -127,7 +170,7 @@ Result<> ProbeProcess::add_link(const ProbeLinkConfig& config) {
   ProbeOptions options = service_options_;
   options.link = config.id;
   BIFROST_ASSIGN(options.rate_file_system, open_rate_file_system(config.id));
-  HostedLink& link = links_[config.id] = {config};
+  HostedLink& link = links_[config.id] = {.config = config, .creation_time = loop_.now()};
   options.add_input_problems = [this, &link](wire::ProbeStatus& status) {
     for (ProbeInput* input : link.inputs) input->add_problems(status);
     // These concern the whole process, so one link is enough to show them.
@@ -146,7 +189,9 @@ Result<> ProbeProcess::add_link(const ProbeLinkConfig& config) {
   return {};
 }
 
-std::vector<std::unique_ptr<CaptureInput>> ProbeProcess::replace_inputs(const ProbeConfig& config) {
+// The threads pause only for this call, and their rings and sockets hold the packets meanwhile.
+void ProbeProcess::replace_inputs(const ProbeConfig& config) {
+  stop_threads();
   std::vector<std::unique_ptr<ProbeInput>> previous_inputs = std::exchange(inputs_, {});
   for (HostedLink& link : links_ | std::views::values) link.inputs.clear();
   std::vector<std::map<LinkId, ProbeInput::CarriedLink>> carried_links(config.inputs.size());
@@ -164,15 +209,18 @@ std::vector<std::unique_ptr<CaptureInput>> ProbeProcess::replace_inputs(const Pr
       hosted.inputs.push_back(inputs_[index].get());
     }
   }
-  std::vector<std::unique_ptr<CaptureInput>> removed_readers;
   for (const auto& input : previous_inputs) {
     if (!input) continue;
-    std::ranges::move(input->take_readers(), std::back_inserter(removed_readers));
+    std::ranges::move(input->take_readers(), std::back_inserter(removed_readers_));
     input->set_links({});
   }
-  for (size_t index = 0; index < inputs_.size(); ++index)
-    inputs_[index]->set_links(carried_links[index]);
-  return removed_readers;
+  unopened_inputs_.clear();
+  for (size_t index = 0; const auto& input : inputs_) {
+    input->set_links(carried_links[index++]);
+    if (!input->has_readers() && !input->awaits_interface())
+      unopened_inputs_.push_back(input.get());
+  }
+  start_threads();
 }
 
 void ProbeProcess::remove_unlisted_links(const ProbeConfig& config) {

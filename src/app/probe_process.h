@@ -2,6 +2,7 @@
 // They share the loop, the capture threads, the connections to the managers and the files.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <thread>
@@ -22,9 +23,11 @@ class ProbeProcess {
   static Result<std::unique_ptr<ProbeProcess>> start(AsioLoop& loop, Transport& transport,
                                                      const ProbeConfig& config);
 
-  // Applies the links and inputs of `config`. The links whose inputs are unchanged get no gap. An
-  // input that cannot be opened is a gap of its links until a later call opens it.
-  Result<> reload_links(const ProbeConfig& config);
+  // Applies the links and inputs of `config`, or restores the previous ones. The links whose inputs
+  // are unchanged get no gap. Reloads run one after the other.
+  void reload_links(ProbeConfig config, std::function<void(const Result<>&)> on_done);
+  // Fails if `config` has a change that needs a restart.
+  Result<> check_reloadable(const ProbeConfig& config) const;
 
   // Fails while a direction of a link has no connected input.
   Result<> check_inputs() const;
@@ -35,19 +38,29 @@ class ProbeProcess {
     std::unique_ptr<DigestStore> store;
     std::unique_ptr<ProbeService> service;
     std::vector<ProbeInput*> inputs;
-    bool is_started = false;
+    std::optional<TimePoint> creation_time;  // Until it is started.
+  };
+
+  struct Reload {
+    ProbeConfig config;
+    std::function<void(const Result<>&)> on_done;
+    Result<> result;  // After an error, the remaining steps restore `config_`.
   };
 
   ProbeProcess(AsioLoop& loop, Transport& transport, const ProbeConfig& config);
 
-  Result<> apply_config(const ProbeConfig& config, bool accepts_absent_interfaces);
+  void start_reload();
+  void continue_reload();
+  void finish_reload();
+  Result<> open_input(ProbeInput& input, bool accepts_absent_interface);
   void poll_absent_interfaces();
-  Result<> check_reloadable(const ProbeConfig& config) const;
+  Result<> add_links(const ProbeConfig& config);
+  void start_links();
   Result<> add_link(const ProbeLinkConfig& config);
   Result<std::shared_ptr<FileSystem>> open_rate_file_system(const LinkId& link);
   void remove_unlisted_links(const ProbeConfig& config);
-  // Returns the readers of the inputs that `config` lacks.
-  std::vector<std::unique_ptr<CaptureInput>> replace_inputs(const ProbeConfig& config);
+  // Adds to `removed_readers_`, and sets `unopened_inputs_`.
+  void replace_inputs(const ProbeConfig& config);
   void start_threads();
   void stop_threads();
   void update_coverage_gauge();
@@ -55,6 +68,7 @@ class ProbeProcess {
 
   AsioLoop& loop_;
   const NodeConfig node_;
+  ProbeConfig config_;  // Its links and inputs are in force.
   const DigestStoreOptions store_options_;
   ProbeOptions service_options_;
   std::shared_ptr<SegmentStore> segments_;
@@ -63,6 +77,10 @@ class ProbeProcess {
   std::map<LinkId, HostedLink> links_;
   std::vector<std::unique_ptr<ProbeInput>> inputs_;
   std::vector<std::jthread> threads_;
+  std::deque<Reload> reloads_;  // The first is running.
+  std::vector<std::unique_ptr<CaptureInput>> removed_readers_;
+  std::deque<ProbeInput*> unopened_inputs_;
+  Timer reload_timer_;
   Timer gauge_timer_;
   Timer interface_timer_;
   Timer snapshot_sync_timer_;

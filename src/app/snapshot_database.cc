@@ -17,7 +17,15 @@ constexpr const char* kSnapshotSchema = R"(
     content BLOB NOT NULL,
     PRIMARY KEY (link, name)
   ) STRICT;
+  SELECT link, name, content FROM snapshots LIMIT 0;
 )";
+
+void remove_database_files(const std::filesystem::path& path) {
+  for (const char* suffix : {"", "-wal"}) {
+    std::error_code ignored;
+    std::filesystem::remove(path.native() + suffix, ignored);
+  }
+}
 
 class BufferedSnapshot final : public AppendableFile {
  public:
@@ -107,13 +115,16 @@ Result<std::shared_ptr<SnapshotDatabase>> SnapshotDatabase::open(
   std::shared_ptr<SnapshotDatabase> database(new SnapshotDatabase(path));
   const Result<> result = database->prepare_database();
   if (result) return database;
-  if (result.error().code != ErrorCode::kCorrupt) return tl::unexpected(result.error());
+  if (result.error().code != ErrorCode::kCorrupt) {
+    // SQLite reports some damage as an ordinary error. The file is at fault if a new one works.
+    const std::filesystem::path new_path = path.native() + ".new";
+    const bool is_damaged = SnapshotDatabase(new_path).prepare_database().has_value();
+    remove_database_files(new_path);
+    if (!is_damaged) return tl::unexpected(result.error());
+  }
   report_degraded_mode("damaged_rates", result.error().message);
   database.reset(new SnapshotDatabase(path));
-  for (const char* suffix : {"", "-wal"}) {
-    std::error_code ignored;
-    std::filesystem::remove(path.native() + suffix, ignored);
-  }
+  remove_database_files(path);
   BIFROST_TRY(database->prepare_database());
   return database;
 }

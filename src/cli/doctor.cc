@@ -201,15 +201,16 @@ std::vector<Diagnosis> diagnose_status(const Json& status) {
   }
   // A flood from an unprobed edge link is limited outbound, on a member link.
   const bool needs_outbound_limits = status.value("has_unprobed_edge_links", false);
-  for (const Json& probe : status.at("probes")) {
-    if (status.at("enforcers").empty() || probe.value("has_enforcer", true) ||
-        probe.at("kind") == "scrubber" ||
-        (probe.at("kind") == "member" && !needs_outbound_limits)) {
+  Json links = status.at("probes");
+  links.insert(links.end(), sampled_links.begin(), sampled_links.end());
+  for (const Json& link : links) {
+    if (status.at("enforcers").empty() || link.value("has_enforcer", true) ||
+        link.at("kind") == "scrubber" || (link.at("kind") == "member" && !needs_outbound_limits)) {
       continue;
     }
     enforcers.report(Severity::kWarning,
                      "link {} cannot be limited; set its enforcer in the manager's [[links]]",
-                     get_text(probe, "link"));
+                     get_text(link, "link"));
   }
   enforcers.report(Severity::kOk, "every data plane is ready");
   return results;

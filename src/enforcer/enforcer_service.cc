@@ -435,6 +435,9 @@ wire::EnforcerStatus EnforcerService::build_summary(TimePoint now) const {
   if (keeper_.has_last_write_failed()) {
     status.add_warnings("cannot store decisions in its data_directory; see its log");
   }
+  if (has_register_write_failed_) {
+    status.add_warnings("cannot store registers in its data_directory; see its log");
+  }
   status.set_is_router_wide(traits_.is_router_wide);
   status.set_is_data_plane_ready(synchronizer_.get_readiness().has_value());
   return status;

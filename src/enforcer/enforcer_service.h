@@ -43,6 +43,11 @@ class EnforcerService {
   // Fails while the data plane is unavailable.
   Result<> check_health() const { return synchronizer_.get_readiness(); }
 
+  // The managers get a warning while `has_failed` is set.
+  void set_register_write_failed(bool has_failed) {
+    if (std::exchange(has_register_write_failed_, has_failed) != has_failed) schedule_processing();
+  }
+
   // Takes the result of DataPlane::list_links() after a reload, and ends the other links' leases.
   void set_links(std::optional<std::vector<LinkId>> links);
 
@@ -111,6 +116,7 @@ class EnforcerService {
   std::map<std::string, LeaseGrant> held_grants_;
   bool was_complete_ = false;
   bool was_restoring_ = false;
+  bool has_register_write_failed_ = false;
   RuleSynchronizer synchronizer_;
   std::map<NodeId, Manager> managers_;
   std::map<RuleMatch, PendingUpdate> pending_updates_;

@@ -60,6 +60,14 @@ Result<FileChange> append_toml(const std::filesystem::path& path, std::string_vi
 Result<FileChange> remove_toml_table(const std::filesystem::path& path, std::string_view name,
                                      size_t index) {
   BIFROST_ASSIGN(std::string text, read_file(path));
+  BIFROST_ASSIGN(FileChange change, replace_content(path, std::move(text)));
+  BIFROST_TRY(remove_toml_table(change, name, index));
+  return change;
+}
+
+Result<> remove_toml_table(FileChange& change, std::string_view name, size_t index) {
+  const std::filesystem::path& path = change.path;
+  std::string& text = change.content;
   size_t table_count = 0;
   std::optional<size_t> start;
   size_t end = 0;  // Of the latest line that is not blank. A comment belongs to the next table.
@@ -78,7 +86,7 @@ Result<FileChange> remove_toml_table(const std::filesystem::path& path, std::str
     return make_input_error("{}: cannot remove entry {} of {}; remove it by hand", path.native(),
                             index + 1, name);
   }
-  return replace_content(path, std::move(text));
+  return {};
 }
 
 Result<> write_changes(const FileChanges& changes) {

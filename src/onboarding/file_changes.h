@@ -34,6 +34,8 @@ Result<FileChange> append_toml(const std::filesystem::path& path, std::string_vi
 // keeps the other text.
 Result<FileChange> remove_toml_table(const std::filesystem::path& path, std::string_view name,
                                      size_t index);
+// The same for the content of `change`.
+Result<> remove_toml_table(FileChange& change, std::string_view name, size_t index);
 
 // Stages every file before it replaces any, so that a full disk changes none. The paths must be
 // distinct. A missing directory is created for its owner only. A replaced file keeps its group,

@@ -28,6 +28,10 @@ std::optional<TomlTable> find_link_table(const TomlTable& parent, const LinkId& 
 // Checks that the link's interfaces are unused, and returns a port that no probe uses.
 Result<uint16_t> check_existing_links(const TomlTable& root, const LinkSetup& setup) {
   std::set<uint16_t> used_ports;
+  for (const char* key : {"probes", "enforcers"}) {
+    for (const TomlTable& table : root.get_tables(key))
+      used_ports.insert(table.get("address", parse_endpoint).port);
+  }
   for (const TomlTable& table : root.get_tables("links")) {
     if (const auto probe = table.get_optional("probe", parse_endpoint)) {
       used_ports.insert(probe->port);
@@ -163,6 +167,22 @@ Result<> check_link_unreferenced(const TomlTable& root, const LinkId& link) {
   return {};
 }
 
+// A probe refuses an input that has neither a split rule nor a link, and a file without inputs.
+Result<> remove_own_inputs(const TomlTable& root, const TomlTable& link, FileChange& change) {
+  const std::vector<std::string> names =
+      link.get_list("inputs", [](std::string_view text) { return Result<std::string>(text); });
+  const auto is_own = [&](const TomlTable& input) {
+    return std::ranges::count(names, input.get_string("name", "")) > 0 &&
+           input.get_choice("split", {"none", "vlan", "tunnel_id"}, "none") == "none";
+  };
+  const std::vector<TomlTable> inputs = root.get_tables("inputs");
+  if (std::ranges::all_of(inputs, is_own)) return {};
+  for (size_t index = inputs.size(); index-- > 0;) {
+    if (is_own(inputs[index])) BIFROST_TRY(remove_toml_table(change, "inputs", index));
+  }
+  return {};
+}
+
 // Removes the entry of `link` from the [[links]] of `file`, or of its table `parent_name`.
 Result<> remove_link_entry(const path& file, std::string_view parent_name, const LinkId& link,
                            FileChanges& changes) {
@@ -179,7 +199,7 @@ Result<> remove_link_entry(const path& file, std::string_view parent_name, const
       changes.emplace_back(),
       remove_toml_table(file, parent_name.empty() ? "links" : fmt::format("{}.links", parent_name),
                         table - tables.begin()));
-  return {};
+  return remove_own_inputs(*root, *table, changes.back());
 }
 
 Result<> remove_own_probe(const path& directory, Asn asn, const LinkId& link,

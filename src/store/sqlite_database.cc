@@ -86,6 +86,8 @@ void SqliteDatabase::set_journal_mode() {
     record_warning("event_log_locked", fmt::format("a backup cannot read {0}, because {0}-shm "
                                                    "cannot be created",
                                                    path_.native()));
+  } else if (is_shared) {
+    clear_warning("event_log_locked");
   }
 }
 

@@ -5,6 +5,7 @@ import os
 import re
 import resource
 import shutil
+import signal
 import subprocess
 import threading
 from pathlib import Path
@@ -122,3 +123,35 @@ def test_replica_that_cannot_store_is_not_ready(start_lab):
     resource.prlimit(first.pid, resource.RLIMIT_FSIZE, limits)
     first.wait_until_ready()
     wait_until(lambda: send_request("GET", health_url).status == 200)
+
+
+def test_idle_manager_unlocks_its_database_after_a_start_on_a_full_disk(start_lab):
+    def is_lock_reported():
+        return "a backup cannot read" in str(manager.get("/v1/status")["warnings"])
+
+    (manager,) = start_victim_managers(start_lab, 1)
+    manager.kill(signal.SIGTERM)
+    manager.command = ["prlimit", "--fsize=0:", "env", "--ignore-signal=XFSZ", *manager.command]
+    manager.restart()
+    wait_until(is_lock_reported)
+    resource.prlimit(manager.pid, resource.RLIMIT_FSIZE, resource.getrlimit(resource.RLIMIT_FSIZE))
+    wait_until(lambda: not is_lock_reported())
+    database_file = Path(manager.data_directory) / "events.sqlite"
+    subprocess.run(["sqlite3", database_file, "SELECT count(*) FROM events"], check=True)
+
+
+def test_enforcer_that_cannot_store_registers_has_a_warning(start_lab):
+    def has_warning():
+        return "cannot store registers" in str(manager.get("/v1/status")["enforcers"])
+
+    lab = start_lab(make_chain())
+    manager, enforcer = lab.get_manager(VICTIM_ASN), lab.get_enforcer(VICTIM_ASN)
+    enforcer.command = ["env", "--ignore-signal=XFSZ", *enforcer.command]
+    enforcer.restart()
+    wait_until(enforcer.read_metrics)
+    limits = resource.prlimit(enforcer.pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(enforcer.pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+    manager.request("POST", "/v1/incidents", {"destination": VICTIM})
+    wait_until(has_warning)
+    resource.prlimit(enforcer.pid, resource.RLIMIT_FSIZE, limits)
+    wait_until(lambda: not has_warning())

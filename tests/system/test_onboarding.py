@@ -236,6 +236,33 @@ def test_link_is_removed_from_an_edited_file(workspace):
     assert "64513" not in (workspace.directory / "a/member.toml").read_text()
 
 
+def add_shared_probe(workspace):
+    """Adds the probe rack, whose links east and west have an input each."""
+    text = (workspace.directory / "a/probe-a-b.toml").read_text().split("[[inputs]]")[0]
+    with (workspace.directory / "a/manager.toml").open("a") as config:
+        config.write('[[probes]]\nname = "rack"\naddress = "127.0.0.1:7501"\n')
+        for name in ("east", "west"):
+            config.write(f'[[links]]\nid = "{name}"\nkind = "customer"\nprobes = "rack"\n')
+            text += f'[[inputs]]\nname = "{name}"\ntype = "af_packet"\ninterface = "{name}"\n'
+            text += f'direction = "host"\n[[links]]\nid = "{name}"\ninputs = "{name}"\n'
+    (workspace.directory / "a/probe-rack.toml").write_text(text)
+
+
+def test_link_is_removed_from_a_shared_probe_with_its_input(workspace):
+    add_shared_probe(workspace)
+    for name in ("east", "west"):
+        workspace.run(f"member remove-link {name} -d a")
+        workspace.run("config check a --syntax-only")
+        text = (workspace.directory / "a/probe-rack.toml").read_text()
+        assert "east" not in text and 'interface = "west"' in text
+
+
+def test_new_probe_does_not_get_the_port_of_a_shared_probe(workspace):
+    add_shared_probe(workspace)
+    workspace.run("member add-link edge -d a --kind external --interface eth7")
+    assert ":7502" in (workspace.directory / "a/probe-edge.toml").read_text()
+
+
 def test_signer_sees_every_change_since_the_last_signed_roster(workspace):
     workspace.replace_text("b/member.toml", '"198.18.1.1/32"', '"198.18.9.0/24"')
     workspace.replace_text("a/member.toml", "prefixes =", "customer_asns = 'as65001'\nprefixes =")
@@ -340,6 +367,27 @@ def test_config_check_names_the_cause(workspace):
         workspace.replace_text(name, new, old)
     workspace.run("certificate issue enforcer 0 -d a --lifetime-days 2")
     assert "a/enforcer/0.pem expires in 47 hours" in workspace.run("config check a")
+
+
+def test_config_check_refuses_an_address_that_is_used_twice(workspace):
+    workspace.run("member add-link feed -d a --kind external --feed-in [::1]:1 --feed-out [::1]:2")
+    for name, old, new, expected_error in [
+        ("a/probe-feed.toml", '[::1]:2"', '[::1]:1" #', "input 1 on [::1]:1 would use the same"),
+        ("a/manager.toml", "# metrics_listen", 'metrics_listen = "0.0.0.0:7480" #', "api.listen"),
+        ("a/manager.toml", ":7501", ':7500" #', "have the same address"),
+    ]:
+        workspace.replace_text(name, old, new)
+        workspace.assert_refused("config check a", expected_error)
+        workspace.replace_text(name, new, old)
+
+
+def test_config_check_refuses_a_revoked_certificate(workspace):
+    credential_file = workspace.directory / "a/probe/a-b.pem"
+    revoked_credentials = credential_file.read_bytes()
+    workspace.run("certificate revoke probe a-b -d a")
+    workspace.run("config check a")
+    credential_file.write_bytes(revoked_credentials)
+    workspace.assert_refused("config check a", "a-b.pem is revoked by a/ca.crt")
 
 
 def test_failed_write_changes_no_file(workspace):

@@ -94,6 +94,11 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has changed settings that need a restart"}
+      - alert: BifrostReloadFailed
+        expr: bifrost_config_reload_failed == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has refused a reload, and keeps its previous settings"}
       - alert: BifrostCoverageGap
         expr: bifrost_probe_coverage_ratio < 0.99
         for: 5m
@@ -141,6 +146,8 @@ groups:
           or (bifrost_store_write_errors_total > 0 unless bifrost_store_write_errors_total offset 10m)
           or increase(bifrost_store_stalled_commits_total[10m]) > 0
           or (bifrost_store_stalled_commits_total > 0 unless bifrost_store_stalled_commits_total offset 10m)
+          or increase(bifrost_register_write_errors_total[10m]) > 0
+          or (bifrost_register_write_errors_total > 0 unless bifrost_register_write_errors_total offset 10m)
           or increase(bifrost_decision_file_errors_total[10m]) > 0
           or (bifrost_decision_file_errors_total > 0 unless bifrost_decision_file_errors_total offset 10m)
         labels: {severity: critical}
@@ -164,3 +171,7 @@ groups:
         expr: bifrost_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days"}
+      - alert: BifrostApiCertificateExpiring
+        expr: bifrost_api_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The API's certificate of {{ $labels.instance }} expires within 14 days"}

@@ -4,6 +4,8 @@
 
 #include "app/ixf_export.h"
 #include "common/files.h"
+#include "common/recent_warnings.h"
+#include "tests/support/temporary_directory.h"
 
 namespace bifrost {
 namespace {
@@ -80,6 +82,44 @@ TEST(IxfExportTest, RejectsWhatWouldNameNoPeerOrAWrongOne) {
            {R"({"member_list": [{"asnum": 1.10, )" + connections + "}]}",
             "member_list[0]: asnum"}}) {
     EXPECT_THAT(parse_ixf_export(text).error().message, testing::HasSubstr(cause));
+  }
+}
+
+std::string format_ixf_member(const char* asn, int mac) {
+  return fmt::format(
+      R"({{"asnum": {}, "connection_list": [{{"vlan_list": [{{"mac_address": "0200000000{:02}"}}]}}]}})",
+      asn, mac);
+}
+
+TEST(IxfExportTest, SkipsAMemberWithoutAnAsnAndOtherFields) {
+  const std::string text = fmt::format(
+      R"({{"ixp_list": [{}], "member_list": [{}, 7, [{}], {}, {}, {}], "later": {{"a": [1]}}}})",
+      format_ixf_member("9", 9), format_ixf_member("0", 1), format_ixf_member("8", 8),
+      format_ixf_member("null", 2), format_ixf_member("5", 2), format_ixf_member("3", 3));
+  EXPECT_THAT(list_ixp_peers(parse_ixf_export(text).value()), testing::ElementsAre("03 AS3 "));
+}
+
+TEST(IxfExportTest, BoundsTheValuesOfOneMember) {
+  const std::string text = fmt::format(R"({{"member_list": [{{"a": [{}]}}]}})",
+                                       fmt::join(std::vector<int>(100'000), ","));
+  EXPECT_THAT(parse_ixf_export(text).error().message, testing::HasSubstr("over 100000 values"));
+}
+
+TEST(IxfFileCacheTest, FaultyFileIsAWarningAndKeepsTheEarlierNames) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "ixf.json";
+  IxfFileCache cache;
+  const auto expect_peers = [&](const std::vector<std::string>& expected, bool has_warning) {
+    EXPECT_EQ(list_ixp_peers(cache.read_peers(path)), expected);
+    cache.report_errors();
+    EXPECT_THAT(list_recent_warnings(),
+                testing::Contains(testing::HasSubstr("ixf.json")).Times(has_warning ? 1 : 0));
+  };
+  expect_peers({}, true);
+  const std::string text = R"({"member_list": [)" + format_ixf_member("3", 3) + "]}";
+  for (const size_t size : {text.size(), text.size() - 1, text.size()}) {
+    ASSERT_TRUE(write_file_atomically(path, text.substr(0, size)));
+    expect_peers({"03 AS3 "}, size < text.size());
   }
 }
 

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
+#include "app/input_reload.h"
+
 namespace bifrost {
 namespace {
 
@@ -150,6 +152,26 @@ TEST(ProbeConfigTest, RejectsAmbiguousLinks) {
     ASSERT_FALSE(config) << link;
     EXPECT_NE(config.error().message.find(message), std::string::npos) << config.error().message;
   }
+}
+
+TEST(InputReloadTest, StreamKeepsTheMirrorDelayOfTheRunningProbe) {
+  const std::string input = "type = 'pcap_stream'\nlisten = '127.0.0.1:7411'\ndirection = 'in'\n";
+  const ProbeConfig running = parse_probe_input(input + "max_mirror_delay_ms = 200").value();
+  std::vector<InputConfig> inputs = parse_probe_input(input).value().inputs;
+  ASSERT_TRUE(prepare_inputs(running.inputs, 200ms, inputs));
+  EXPECT_TRUE(inputs == running.inputs);
+}
+
+TEST(InputReloadTest, AbsentInterfaceIsAcceptedOnlyForAnUnchangedInput) {
+  const std::string input = "type = 'af_packet'\ninterface = 'absent0'\ndirection = 'host'\n";
+  std::vector<InputConfig> inputs = parse_probe_input(input).value().inputs;
+  std::vector<InputConfig> running = inputs;
+  running[0].thread_count = running[0].find_live_options()->queue_count = 2;
+  ASSERT_TRUE(prepare_inputs(running, 50ms, inputs));
+  EXPECT_TRUE(inputs == running);
+  inputs = parse_probe_input(input + "mtu_bytes = 9000").value().inputs;
+  EXPECT_EQ(prepare_inputs(running, 50ms, inputs).error().message,
+            "interface absent0 does not exist");
 }
 
 }  // namespace

@@ -70,5 +70,14 @@ TEST(DoctorTest, ReportsNeighborThatMissedPacket) {
               ElementsAre(reports(Severity::kWarning, "AS2 did not record")));
 }
 
+TEST(DoctorTest, ReportsSampledLinkWithoutAnEnforcer) {
+  const Json status = Json::parse(R"({"probes": [], "sampled_links": [
+      {"link": "upstream", "kind": "external", "receiving": true, "has_enforcer": false},
+      {"link": "peer", "kind": "external", "receiving": true, "has_enforcer": true}],
+    "enforcers": [{"name": "0", "connected": true, "data_plane_ready": true}]})");
+  EXPECT_THAT(diagnose_status(status).back(),
+              reports(Severity::kWarning, "link upstream cannot be limited"));
+}
+
 }  // namespace
 }  // namespace bifrost
