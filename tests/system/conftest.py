@@ -18,6 +18,7 @@ DIRECTORY_KEY = pytest.StashKey()
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "sanitizer: also runs on the ASan and TSan builds")
+    config.addinivalue_line("markers", "cpu_bound: runs after the others, with 3 CPUs per test")
     config.addinivalue_line("markers", "each_policy: runs with the gate and the strict policy")
 
 

@@ -2,6 +2,8 @@
 
 import json
 
+import pytest
+
 from support.lab import run_program
 
 CELLS = [
@@ -14,6 +16,7 @@ CELLS = [
 ]
 
 
+@pytest.mark.cpu_bound
 def test_limits_remove_the_flood_and_pass_the_clients(isolated_namespace, tmp_path):
     options = f"--json --jobs 6 --flood-pps 5000 --client-rate 60 --output-directory {tmp_path}"
     result = run_program("bifrost-bench", "clients", *options.split(), "--cells", *CELLS)

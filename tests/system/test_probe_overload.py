@@ -12,7 +12,7 @@ from support.lab import Node, wait_until
 from support.namespaces import LIBC
 from support.probe_network import ProbeNetwork
 
-pytestmark = pytest.mark.each_policy
+pytestmark = [pytest.mark.cpu_bound, pytest.mark.each_policy]
 
 PTRACE_CONT, PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 7, 17, 0x4206, 0x4207
 WAIT_FOR_THREADS = 0x40000000
