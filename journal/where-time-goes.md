@@ -137,6 +137,11 @@ The tables show the burst's median run of three, and the full scenario on the se
 The burst's last rule took 6.7, 4.5 and 3.0 s at the median, against 5.7, 5.2 and 5.7 s for 923a3717 in alternating runs, and its bytes fell from 1.5 to 0.5–0.8 GB. That shows no gain in time.
 In the full scenario, the last incidents waited for hosts that lost up to 60% to steal time, and for the hubs, whose threads waited for a CPU about as long as they ran.
 
+## With a lab that keeps its schedule
+
+Question for many machines: with the [lab's backlog](bug-lab-router-backlog.md) removed, do 1,000 alerts in 10 s still collapse 923a3717, do they collapse today's daemons, and
+what happens at 400 and 3,000? One machine cannot answer it: 16 cores are saturated by 200 alerts on 200 networks, so that no hub's thread is the limit.
+
 ## What stands in the way
 
 The burst is 30 to 67 times its limit, and the full scenario does not finish.

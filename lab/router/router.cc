@@ -21,6 +21,9 @@ constexpr Duration kMaxBatchInterval = 200ms;
 constexpr Duration kIdleTickInterval = 250ms;  // For a router that no flow crosses.
 // A router that was not scheduled for longer skips packets instead of sending one huge batch.
 constexpr double kMaxBatchSeconds = 1;
+// After a read of this size, the socket probably has more.
+constexpr size_t kLargeReadBytes = 32 << 10;
+constexpr size_t kMaxTickPacketCount = 250'000;
 
 // A packet waits up to one tick at each hop, and must cross the alliance well within the delay
 // that the protocol assumes.
@@ -176,6 +179,7 @@ class Router {
 
   size_t receive_packets(std::string_view input) {
     if (packets_.empty()) schedule_tick(get_next_multiple(loop_.now(), tick_interval_));
+    has_unread_input_ |= input.size() >= kLargeReadBytes;
     const size_t first_index = packets_.size();
     const size_t size = decode_packets(input, packets_);
     // A stream's first packet is its oldest.
@@ -192,7 +196,15 @@ class Router {
 
   void schedule_tick(TimePoint time) {
     tick_due_time_ = std::min(time, next_batch_time_);
-    tick_timer_ = loop_.schedule(tick_due_time_ - loop_.now(), [this] { run_tick(); });
+    tick_timer_ = loop_.schedule(tick_due_time_ - loop_.now(), [this] { run_tick_after_input(); });
+  }
+
+  // A stream is read once per loop iteration, up to a few hundred packets. If ticks followed each
+  // other directly, the backlog of a busy stream would grow without a bound.
+  void run_tick_after_input() {
+    if (!std::exchange(has_unread_input_, false) || packets_.size() >= kMaxTickPacketCount)
+      return run_tick();
+    tick_timer_ = loop_.schedule(0s, [this] { run_tick_after_input(); });
   }
 
   void run_tick() {
@@ -281,6 +293,7 @@ class Router {
 
   std::vector<Packet> packets_;          // Received since the previous tick.
   float oldest_forwarded_s_ = INFINITY;  // Of `packets_`.
+  bool has_unread_input_ = false;
   WallTime tick_wall_time_;
   float tick_time_s_ = 0;
   // Each interval costs one write per feed, so large labs use a longer one.

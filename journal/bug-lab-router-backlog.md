@@ -1,0 +1,24 @@
+# A hub's router in the lab builds an unbounded backlog
+
+**Found by:** A model's run of the full-size scenario, in which the lab's packets took up to 27 s, and 47 of 58 wrong names were beside one hub.
+
+**Symptom:** With 1,000 floods on 150 networks, no alert and no busy probe, the packets' delay grew by about 0.5 s every second.
+
+**Cause:** No probe's backpressure: a router queues its mirror streams, and those queues were empty. A router read at most 64 KiB, or 372 packets,
+from each stream per loop iteration. When ticks fell due directly after each other, a stream between two hubs was read far below its
+rate of 50,000 packets/s and more, while the router used only 60 to 70% of a core. Runnable daemons made that likelier, because a router had only three times the
+scheduling weight of each, and the same as each of the lab's polling threads.
+
+**Fix:** A tick first reads what has arrived, up to 250,000 packets. In a lab of over 100 networks, a router has nine times a daemon's weight and
+three times a polling thread's. It prefetches its routes, and on several hosts it writes its events on another thread.
+
+| Change | Scenario | Before | After |
+|---|---|---|---|
+| Reading before the tick | 150 networks, 1,000 floods of 2,000 pps, probes only at the largest hub, 8 cores; the slowest packet of two alternating runs each | 6.2 and 5.1 s, still growing | 1.0 and 1.2 s, not growing |
+| Prefetching | The same at 1,000 pps; the CPU time of the hub's router, one run each | 0.50 cores | 0.42 cores |
+| The weights and prefetching | 200 networks, 200 alerts, 16 overloaded cores; the slowest packet, one run each | 0.77 s | 0.22 s |
+
+**Cost:** None measured. One router still has one thread, so a hub of over about a million packets/s makes the lab late.
+
+**Tests:** None shows the backlog, because it depends on the machine's speed. Every run reports `max_hop_delay_s`, `max_tick_duration_s` and
+`max_mirror_backlog_bytes`, and sets `lab_late`.
