@@ -239,6 +239,12 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 - [A FlowSpec route kept its flood's packet size and throttled the clients](bug-flowspec-keeps-flood-packet-size.md)
 - [A host's redirect bypassed its prefix's limit, and redirects exceeded `max_rules`](bug-redirect-bypasses-prefix-limit.md)
 - [Flow records gave rules that matched none of their flood](bug-flow-records-give-wrong-rule.md)
+- [Announced sampling rates were misread by factors of up to 1,000](bug-flow-sampling-rates-misread.md)
+- [A flow record's packets were spread over the wrong time](bug-flow-counts-cover-wrong-interval.md)
+- [A second protocol or a duplicated datagram doubled a link's rate](bug-flow-packets-count-twice.md)
+- [A SYN-ACK reflection in flow records opened no incident](bug-flow-syn-acks-count-as-acks.md)
+- [3 MB of long flows blocked a manager for 9 s](bug-flow-records-stall-manager.md)
+- [Missing flow export counted as no traffic](bug-missing-flow-export-reads-zero.md)
 - [An entry was `limited` while its rule dropped nothing](bug-limited-without-drops.md)
 - [An XDP rule outlived its revocation](bug-xdp-rule-outlives-revocation.md)
 - [A reload to a stricter `sampled_link_mode` kept an unapproved rule](bug-reload-ignores-sampled-link-mode.md)

@@ -8,6 +8,7 @@ namespace bifrost {
 namespace {
 
 constexpr int kMaxDatagramsPerWakeup = 64;
+constexpr Duration kMaxWakeupDuration = 5ms;  // One datagram may have thousands of records.
 constexpr int kReceiveBufferBytes = 4 << 20;  // The kernel limits it to net.core.rmem_max.
 
 }  // namespace
@@ -25,7 +26,8 @@ Result<> FlowListener::start_listening(const Endpoint& endpoint) {
 
 void FlowListener::receive_datagrams(const FileDescriptor& socket) {
   std::array<uint8_t, 1 << 16> buffer;
-  for (int i = 0; i < kMaxDatagramsPerWakeup; ++i) {
+  const TimePoint deadline = loop_.now() + kMaxWakeupDuration;
+  for (int i = 0; i < kMaxDatagramsPerWakeup && (i == 0 || loop_.now() < deadline); ++i) {
     sockaddr_storage address{};
     socklen_t address_size = sizeof(address);
     const ssize_t size = recvfrom(socket.get(), buffer.data(), buffer.size(), 0,

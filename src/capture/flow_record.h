@@ -26,7 +26,8 @@ struct FlowSummary {
   uint64_t packet_count = 0;
   uint64_t byte_count = 0;
   Duration duration{};
-  bool has_ports = true;  // False if the template lacks them.
+  bool has_ports = true;     // False if the template lacks them.
+  Duration expiry_period{};  // Of its exporter's cache. 0 if that expires continuously.
 };
 
 struct FlowRecord {
@@ -44,6 +45,8 @@ struct FlowDatagram {
   uint32_t sequence_number = 0;
   std::optional<uint32_t> next_sequence_number;
   uint32_t undecoded_set_count = 0;  // Their templates have not arrived.
+  std::string_view
+      missing_element;  // Static. One that a flow record needs, and its template lacks.
 };
 
 inline FlowRecord::Content parse_sampled_header(ByteSpan header, LinkType link_type) {

@@ -66,6 +66,7 @@ Result<> parse_flow_sample(ByteSpan body, bool is_expanded, std::vector<FlowReco
   BIFROST_ASSIGN(const uint32_t input, read_ifindex(reader, is_expanded, 2));
   BIFROST_ASSIGN(const uint32_t output, read_ifindex(reader, is_expanded, 2));
   BIFROST_ASSIGN(const uint32_t record_count, reader.read_integer());
+  FlowRecord::Content content = SkipReason::kUnsupportedLinkType;  // If it has no header.
   for (uint32_t i = 0; i < record_count; ++i) {
     BIFROST_ASSIGN(const uint32_t format, reader.read_integer());
     BIFROST_ASSIGN(const ByteSpan record, reader.read_opaque());
@@ -74,9 +75,10 @@ Result<> parse_flow_sample(ByteSpan body, bool is_expanded, std::vector<FlowReco
     BIFROST_ASSIGN(const uint32_t protocol, record_reader.read_integer());
     BIFROST_TRY(record_reader.read_words(2));  // Frame length and stripped byte count.
     BIFROST_ASSIGN(const ByteSpan header, record_reader.read_opaque());
-    records.push_back({parse_header_record(header, protocol), input, std::max(sampling_rate, 1U),
-                       source != 0 && source == output && source != input});
+    content = parse_header_record(header, protocol);
   }
+  records.push_back(
+      {content, input, sampling_rate, source != 0 && source == output && source != input});
   return {};
 }
 

@@ -11,7 +11,7 @@ namespace bifrost {
 // its window backward by this much.
 inline constexpr Duration kMaxSflowDelay = 2s;
 
-// Returns one record per raw packet header of the compact and expanded flow samples.
+// Returns one record per compact or expanded flow sample.
 Result<FlowDatagram> parse_sflow_datagram(ByteSpan datagram);
 
 }  // namespace bifrost

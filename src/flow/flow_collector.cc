@@ -4,6 +4,7 @@
 
 #include "capture/sflow.h"
 #include "common/recent_warnings.h"
+#include "flow/passed_traffic.h"
 #include "flow/sampled_rate.h"
 
 namespace bifrost {
@@ -14,21 +15,6 @@ constexpr size_t kMaxOtherSampleCount = 16384;
 // These bound the time of a query. A link with 1% of the traffic still has 100 recent samples.
 constexpr size_t kMaxRecentCountPerSlice = 256;
 constexpr size_t kMaxOlderCountPerSlice = 32;
-
-class FlowSampleMatcher {
- public:
-  explicit FlowSampleMatcher(const TrafficFilter& filter)
-      : filter_(filter), flow_filter_(reduce_to_flow_fields(filter)) {}
-
-  bool operator()(const FlowSample& each) const {
-    return (each.is_synthetic ? flow_filter_ : filter_)
-        .matches_with_ttl(each.sample.input, each.ttl);
-  }
-
- private:
-  TrafficFilter filter_;
-  TrafficFilter flow_filter_;
-};
 
 // Returns the batch, and appends its TTLs to `ttls`.
 wire::SampleBatch encode_flow_samples(std::span<const RetainedSample> samples,
@@ -101,7 +87,7 @@ void FlowCollector::run_tick() {
   tick_timer_ = loop_.schedule(FlowStore::kSliceDuration, [this] { run_tick(); });
   store_.remove_samples_before(loop_.now() - kRetentionWindow);
   receiver_.check_exporters();
-  const bool is_complete = receiver_.find_live_start() && receiver_.is_settled();
+  const bool is_complete = receiver_.find_covered_interval() && receiver_.is_settled();
   std::ranges::for_each(monitor_.close_slice(is_complete), options_.on_alert);
 }
 
@@ -148,11 +134,17 @@ std::vector<FlowSample> FlowCollector::select_history(const Prefix& destination)
 }
 
 wire::RateReport FlowCollector::measure_rate(std::span<const FlowSample> samples,
-                                             const TrafficFilter& filter, TimePoint start) const {
-  SampledRate rate(start, loop_.now());
+                                             const TrafficFilter& filter,
+                                             const CoveredInterval& interval) const {
+  SampledRate rate(interval.start, interval.end);
   for (const FlowSample& each : samples | std::views::filter(FlowSampleMatcher(filter)))
     rate.add_sample(each);
-  return rate.build_report();
+  wire::RateReport report = rate.build_report();
+  if (report.peak_age_ms() > 0)
+    report.set_peak_age_ms(report.peak_age_ms() + to_milliseconds(loop_.now() - interval.end));
+  report.set_counted_ms(to_milliseconds(
+      std::clamp<Duration>(loop_.now() - interval.settled_time, 1ms, kRetentionWindow)));
+  return report;
 }
 
 std::vector<wire::FlowLinkResult> FlowCollector::query_links(const FlowQuery& query) {
@@ -177,11 +169,11 @@ std::vector<wire::FlowLinkResult> FlowCollector::query_links(const FlowQuery& qu
     const size_t share = free_header_count / (links.size() - results.size());
     wire::FlowLinkResult& result = results.emplace_back();
     result.set_link(link.value);
-    const std::optional<TimePoint> start = receiver_.find_live_start(link);
-    if (!start) continue;
+    const std::optional<CoveredInterval> interval = receiver_.find_covered_interval(link);
+    if (!interval) continue;
     for (const TrafficFilter& filter : query.filters) {
       wire::RateReport& rates = *result.add_rates() =
-          measure_rate(link_samples[link], filter, *start);
+          measure_rate(link_samples[link], filter, *interval);
       const auto ceilings =
           query.includes_ceilings ? monitor_.find_ceilings(filter.destination) : std::nullopt;
       if (!ceilings) continue;
@@ -198,22 +190,18 @@ std::vector<wire::FlowLinkResult> FlowCollector::query_links(const FlowQuery& qu
 Result<wire::SampleResponse> FlowCollector::draw_samples(const wire::SampleRequest& request,
                                                          const RulesByLink& rules) {
   BIFROST_ASSIGN(const TrafficFilter filter, from_wire(request.filter()));
-  const std::optional<TimePoint> live_start = receiver_.find_live_start();
-  if (!live_start) return make_error(ErrorCode::kUnavailable, "every flow exporter is silent");
+  const std::optional<CoveredInterval> interval = receiver_.find_covered_interval();
+  if (!interval) return make_error(ErrorCode::kUnavailable, "every flow exporter is silent");
   if (!request.is_passive()) monitor_.watch_filter(filter);
-  std::vector<std::vector<FlowSampleMatcher>> link_rules(links_.size());
-  for (size_t index = 0; index < links_.size(); ++index) {
-    if (const auto found = rules.find(links_[index]); found != rules.end())
-      for (const TrafficFilter& rule : found->second) link_rules[index].emplace_back(rule);
-  }
-  const auto is_limited = [&](const FlowSample& each) {
-    return std::ranges::any_of(link_rules[each.link_index],
-                               [&](const FlowSampleMatcher& matches) { return matches(each); });
-  };
   std::vector<FlowSample> history = select_history(filter.destination);
-  std::erase_if(history, is_limited);
+  PassedTraffic passed(interval->end);
+  for (const auto& [link, link_rules] : rules) {
+    const auto index = link_indexes_.find(link);
+    if (index == link_indexes_.end()) continue;
+    for (const SampledLinkRule& rule : link_rules) passed.add_rule(index->second, rule, history);
+  }
   wire::SampleResponse response;
-  *response.mutable_rates() = measure_rate(history, filter, *live_start);
+  *response.mutable_rates() = measure_rate(history, filter, *interval);
   const TimePoint end =
       request.has_before_ns() ? TimePoint(Duration(request.before_ns())) : loop_.now();
   *response.mutable_reference() = to_wire(TimeEstimate{end});
@@ -221,9 +209,11 @@ Result<wire::SampleResponse> FlowCollector::draw_samples(const wire::SampleReque
 
   SampleCandidates candidates(std::min<size_t>(request.max_count(), kMaxSamplesPerQuery));
   const FlowSampleMatcher matches(filter);
-  for (const FlowSample& each : store_.select_samples(
-           to_address_range(filter.destination), TimePoint(Duration(request.after_ns())), end)) {
-    if (matches(each) && !is_limited(each)) candidates.add_sample(each.to_retained());
+  std::vector<FlowSample> samples = store_.select_samples(
+      to_address_range(filter.destination), TimePoint(Duration(request.after_ns())), end);
+  passed.apply_rules(samples);
+  for (const FlowSample& each : samples) {
+    if (matches(each)) candidates.add_sample(each.to_retained());
   }
   *response.mutable_samples() =
       encode_flow_samples(candidates.take_samples(), end, *response.mutable_ttls());

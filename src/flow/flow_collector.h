@@ -31,7 +31,7 @@ class FlowCollector final : public FlowSource {
   }
 
   bool is_receiving(const LinkId& link) const override {
-    return receiver_.find_live_start(link).has_value();
+    return receiver_.find_covered_interval(link).has_value();
   }
   std::vector<wire::FlowLinkResult> query_links(const FlowQuery& query) override;
   Result<wire::SampleResponse> draw_samples(const wire::SampleRequest& request,
@@ -47,7 +47,7 @@ class FlowCollector final : public FlowSource {
   // Returns a bounded number of the retention window's samples, most of them recent.
   std::vector<FlowSample> select_history(const Prefix& destination);
   wire::RateReport measure_rate(std::span<const FlowSample> samples, const TrafficFilter& filter,
-                                TimePoint start) const;
+                                const CoveredInterval& interval) const;
 
   EventLoop& loop_;
   const RosterHolder& roster_;

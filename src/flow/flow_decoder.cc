@@ -1,14 +1,13 @@
 #include "flow/flow_decoder.h"
 
 #include <algorithm>
+#include <boost/container_hash/hash.hpp>
 
 #include "capture/sflow.h"
 
 namespace bifrost {
 namespace {
 
-constexpr uint16_t kNetflowVersion = 9;
-constexpr uint16_t kIpfixVersion = 10;
 constexpr uint16_t kMinDataSetId = 256;
 constexpr uint16_t kEnterpriseBit = 0x8000;
 constexpr uint16_t kNetflowInterfaceScope = 2;
@@ -59,34 +58,65 @@ Result<> read_templates(ByteSpan bytes, bool is_ipfix, bool is_options, IpfixSes
   return {};
 }
 
-// Returns 0 if `values` state none.
-uint32_t get_sampling_rate(const IpfixValues& values) {
-  if (values.sampling_interval > 0) return values.sampling_interval;
-  if (values.selected_count > 0) return 1 + values.skipped_count / values.selected_count;
-  return values.sample_size > 0 ? values.population_size / values.sample_size : 0;
+Duration get_flow_duration(const IpfixRecord& record) {
+  constexpr double kMaxDurationS = 0x1p31 / 1000;  // A longer difference of uptimes is negative.
+  const IpfixValues& values = record.values;
+  // The differences are unsigned, because the uptime and NTP's time wrap around.
+  for (const double duration_s :
+       {double(values.end_ms - values.start_ms) * 1e-3,
+        double(values.end_ntp_time - values.start_ntp_time) * 0x1p-32,
+        record.has_element(kFlowStartSysUpTime) && record.has_element(kFlowEndSysUpTime)
+            ? (values.end_uptime_ms - values.start_uptime_ms) * 1e-3
+            : 0,
+        (double(values.start_age_us) - values.end_age_us) * 1e-6, values.duration_ms * 1e-3,
+        values.duration_us * 1e-6, double(values.end_s - values.start_s)}) {
+    if (duration_s > 0 && duration_s < kMaxDurationS) return 1us * std::llround(duration_s * 1e6);
+  }
+  return {};
 }
 
-Duration get_flow_duration(const IpfixValues& values) {
-  constexpr uint64_t kMaxDurationMs = 86'400'000;
-  // The uptime wraps around, and so does its difference.
-  for (const uint64_t duration_ms :
-       {values.end_ms - values.start_ms, uint64_t{values.end_uptime_ms - values.start_uptime_ms},
-        uint64_t{values.end_s - values.start_s} * 1000}) {
-    if (duration_ms > 0 && duration_ms <= kMaxDurationMs) return 1ms * int64_t(duration_ms);
-  }
+bool has_total_counts(const IpfixRecord& record) {
+  return !record.has_element(kPacketDeltaCount);
+}
+
+FlowIdentity build_flow_identity(const IpfixRecord& record, const SessionKey& key) {
+  const IpfixValues& values = record.values;
+  return {boost::hash_value(std::tie(
+              key.version, key.domain_id, key.source_port, values.input_ifindex, values.direction,
+              values.ipv4_source, values.ipv4_destination, values.ipv6_source,
+              values.ipv6_destination, values.protocol, values.source_port, values.destination_port,
+              values.start_ms, values.start_ntp_time, values.start_uptime_ms, values.start_s)),
+          has_total_counts(record)};
+}
+
+// Returns the name of an element without which `record` hides a flood or gives a wrong rule.
+std::string_view find_missing_element(const IpfixRecord& record) {
+  const IpfixValues& values = record.values;
+  const bool has_address = values.ipv4_destination != 0 ||
+                           values.ipv6_destination != decltype(values.ipv6_destination){};
+  if (record.section_type || !has_address) return {};
+  if (!record.has_element(kPacketDeltaCount) && !record.has_element(kPacketTotalCount))
+    return "packetDeltaCount";
+  if (!record.has_element(has_total_counts(record) ? kOctetTotalCount : kOctetDeltaCount))
+    return has_total_counts(record) ? "octetTotalCount" : "octetDeltaCount";
+  if (!record.has_element(kProtocolIdentifier)) return "protocolIdentifier";
+  if (values.protocol == kProtocolTcp && !record.has_element(kTcpControlBits))
+    return "tcpControlBits";
   return {};
 }
 
 FlowRecord::Content build_flow_summary(const IpfixRecord& record) {
   const IpfixValues& values = record.values;
+  const bool is_total = has_total_counts(record);
   FlowSummary flow{.protocol = values.protocol,
                    .source_port = values.source_port,
                    .destination_port = values.destination_port,
                    .tcp_flags = uint8_t(values.tcp_flags),
-                   .packet_count = values.packet_count,
-                   .byte_count = values.byte_count,
-                   .duration = get_flow_duration(values),
-                   .has_ports = record.has_ports};
+                   .packet_count = is_total ? values.total_packet_count : values.packet_count,
+                   .byte_count = is_total ? values.total_byte_count : values.byte_count,
+                   .duration = get_flow_duration(record),
+                   .has_ports = record.has_element(kSourceTransportPort) ||
+                                record.has_element(kDestinationTransportPort)};
   if (values.ipv4_destination != 0) {
     store_big_u32(flow.source.bytes.data(), values.ipv4_source);
     store_big_u32(flow.destination.bytes.data(), values.ipv4_destination);
@@ -96,45 +126,72 @@ FlowRecord::Content build_flow_summary(const IpfixRecord& record) {
   } else {
     return SkipReason::kNotIp;
   }
-  if (flow.packet_count == 0) return SkipReason::kMalformed;
+  if (is_total && !record.has_element(kPacketTotalCount)) return SkipReason::kMalformed;
   return flow;
 }
 
 }  // namespace
 
-Result<FlowDatagram> FlowDecoder::decode_datagram(ByteSpan datagram) {
-  // The version of sFlow has 32 bits.
-  const uint16_t version = datagram.size() < 2 ? 0 : load_big_u16(datagram.data());
-  if (version == 0) return parse_sflow_datagram(datagram);
+Result<FlowDatagram> FlowDecoder::decode_datagram(ByteSpan datagram, uint16_t source_port,
+                                                  TimePoint now) {
+  const uint16_t version = datagram.size() < 2 ? kSflowVersion : load_big_u16(datagram.data());
+  if (version == kSflowVersion) return parse_sflow_datagram(datagram);
   if (version == kNetflowVersion || version == kIpfixVersion)
-    return decode_message(datagram, version);
+    return decode_message(datagram, {.version = version, .source_port = source_port}, now);
   return make_input_error("NetFlow version {} is not supported; export sFlow 5, NetFlow 9 or IPFIX",
                           version);
 }
 
-IpfixSession& FlowDecoder::select_session(uint16_t version, uint32_t domain_id) {
-  if (domains_.size() == kMaxDomainCount && !domains_.contains({version, domain_id})) {
+FlowDecoder::Domain& FlowDecoder::select_domain(const SessionKey& key, TimePoint now) {
+  if (domains_.size() == kMaxDomainCount && !domains_.contains(key)) {
     domains_.erase(std::ranges::min_element(
         domains_, {}, [](const auto& element) { return element.second.use_index; }));
   }
-  Domain& domain = domains_[{version, domain_id}];
+  const auto [element, is_new] = domains_.try_emplace(key);
+  Domain& domain = element->second;
+  if (is_new) domain.timers.start_time = now;
   domain.use_index = ++use_count_;
-  return domain.session;
+  return domain;
 }
 
-Result<FlowDatagram> FlowDecoder::decode_message(ByteSpan datagram, uint16_t version) {
-  const bool is_ipfix = version == kIpfixVersion;
+// RFC 3954 scopes a NetFlow template to the address, so that of another source port applies too.
+FlowDecoder::Domain* FlowDecoder::find_template_domain(const SessionKey& key,
+                                                       uint16_t template_id) {
+  if (Domain& own = domains_.at(key); own.session.has_template(template_id)) return &own;
+  if (key.version != kNetflowVersion) return nullptr;
+  Domain* latest = nullptr;
+  for (auto& [other, domain] : domains_) {
+    if (other.version == key.version && other.domain_id == key.domain_id &&
+        domain.session.has_template(template_id) &&
+        (latest == nullptr || domain.use_index > latest->use_index)) {
+      latest = &domain;
+    }
+  }
+  if (latest != nullptr) latest->use_index = ++use_count_;
+  return latest;
+}
+
+Result<FlowDatagram> FlowDecoder::decode_message(ByteSpan datagram, SessionKey key, TimePoint now) {
+  const bool is_ipfix = key.version == kIpfixVersion;
   const size_t header_size = is_ipfix ? 16 : 20;
   if (datagram.size() < header_size ||
       (is_ipfix && load_big_u16(&datagram[2]) != datagram.size())) {
-    return make_input_error("the header of version {} does not fit a datagram of {} bytes", version,
-                            datagram.size());
+    return make_input_error("the header of version {} does not fit a datagram of {} bytes",
+                            key.version, datagram.size());
   }
   FlowDatagram output{.domain_id = load_big_u32(&datagram[header_size - 4]),
                       .sequence_number = load_big_u32(&datagram[header_size - 8])};
-  IpfixSession& session = select_session(version, output.domain_id);
+  key.domain_id = output.domain_id;
+  Domain& domain = select_domain(key, now);
+  sampling_rates_.begin_datagram(key.source_port, key.domain_id, now);
   const uint16_t template_set_id = is_ipfix ? 2 : 0;
   uint32_t record_count = 0;
+  const auto add_record = [&](const IpfixRecord& record) {
+    ++record_count;
+    if (record.is_option) return sampling_rates_.add_options(record);
+    output.records.push_back(build_record(record, key, domain.timers, now));
+    if (output.missing_element.empty()) output.missing_element = find_missing_element(record);
+  };
   for (ByteSpan rest = datagram.subspan(header_size); rest.size() >= 4;) {
     const uint16_t id = load_big_u16(rest.data());
     const size_t size = load_big_u16(&rest[2]);
@@ -145,13 +202,12 @@ Result<FlowDatagram> FlowDecoder::decode_message(ByteSpan datagram, uint16_t ver
     }
     const ByteSpan set = std::exchange(rest, rest.subspan(size)).first(size);
     if (id == template_set_id || id == template_set_id + 1) {
-      BIFROST_TRY(read_templates(set.subspan(4), is_ipfix, id != template_set_id, session));
-    } else if (session.has_template(id) && size > 4) {
-      BIFROST_TRY(session.decode_set(set, [&](const IpfixRecord& record) {
-        ++record_count;
-        add_record(record, output);
-      }));
-    } else if (id >= kMinDataSetId && size > 4) {
+      BIFROST_TRY(read_templates(set.subspan(4), is_ipfix, id != template_set_id, domain.session));
+    } else if (id < kMinDataSetId || size == 4) {
+      continue;
+    } else if (Domain* owner = find_template_domain(key, id)) {
+      BIFROST_TRY(owner->session.decode_set(set, add_record));
+    } else {
       ++output.undecoded_set_count;
     }
   }
@@ -161,44 +217,15 @@ Result<FlowDatagram> FlowDecoder::decode_message(ByteSpan datagram, uint16_t ver
   return output;
 }
 
-void FlowDecoder::add_record(const IpfixRecord& record, FlowDatagram& output) {
-  const IpfixValues& values = record.values;
-  if (record.is_option) return store_sampling_rate(values, output.domain_id);
-  output.records.push_back(
-      {record.section_type ? parse_sampled_header(record.section, *record.section_type)
-                           : build_flow_summary(record),
-       values.input_ifindex, find_sampling_rate(values, output.domain_id), values.direction == 1});
-}
-
-void FlowDecoder::store_sampling_rate(const IpfixValues& values, uint32_t domain_id) {
-  const uint32_t rate = get_sampling_rate(values);
-  if (rate == 0) return;
-  // The exporter repeats the rates that it still uses.
-  if (sampling_rates_.size() >= kMaxSamplingRateCount) sampling_rates_.clear();
-  for (const std::optional<uint32_t> domain : {std::optional(domain_id), {}}) {
-    if (values.sampler_id != 0)
-      sampling_rates_[{domain, RateScope::kSampler, values.sampler_id}] = rate;
-    if (values.input_ifindex != 0) {
-      sampling_rates_[{domain, RateScope::kInterface, values.input_ifindex}] = rate;
-    } else {
-      // A sampler's rate applies to the records that name none, but not to those of another.
-      sampling_rates_[{domain, values.sampler_id != 0 ? RateScope::kSampler : RateScope::kAll, 0}] =
-          rate;
-    }
-  }
-}
-
-uint32_t FlowDecoder::find_sampling_rate(const IpfixValues& values, uint32_t domain_id) const {
-  if (const uint32_t rate = get_sampling_rate(values); rate > 0) return rate;
-  for (const auto& [scope, id] : {std::pair(RateScope::kSampler, values.sampler_id),
-                                  {RateScope::kInterface, values.input_ifindex},
-                                  {RateScope::kAll, 0}}) {
-    for (const std::optional<uint32_t> domain : {std::optional(domain_id), {}}) {
-      const auto rate = sampling_rates_.find({domain, scope, id});
-      if (rate != sampling_rates_.end()) return rate->second;
-    }
-  }
-  return 0;
+FlowRecord FlowDecoder::build_record(const IpfixRecord& record, const SessionKey& key,
+                                     DomainTimers& timers, TimePoint now) {
+  FlowRecord output{record.section_type ? parse_sampled_header(record.section, *record.section_type)
+                                        : build_flow_summary(record),
+                    record.values.input_ifindex, sampling_rates_.resolve_rate(record),
+                    record.values.direction == 1};
+  if (auto* flow = std::get_if<FlowSummary>(&output.content))
+    history_.reduce_to_interval(build_flow_identity(record, key), now, timers, *flow);
+  return output;
 }
 
 }  // namespace bifrost

@@ -5,36 +5,49 @@
 #include <map>
 
 #include "capture/flow_record.h"
-#include "flow/ipfix_session.h"
+#include "flow/flow_history.h"
+#include "flow/sampling_rates.h"
 
 namespace bifrost {
+
+// The first 16 bits of a datagram. The version of sFlow has 32.
+inline constexpr uint16_t kSflowVersion = 0;
+inline constexpr uint16_t kNetflowVersion = 9;
+inline constexpr uint16_t kIpfixVersion = 10;
+
+// The scope of templates and sequence numbers within one exporter (RFC 7011, section 8.4).
+struct SessionKey {
+  uint16_t version = 0;
+  uint32_t domain_id = 0;  // For sFlow, the sub-agent.
+  uint16_t source_port = 0;
+
+  auto operator<=>(const SessionKey&) const = default;
+};
 
 class FlowDecoder {
  public:
   static constexpr size_t kMaxDomainCount = 64;
-  static constexpr size_t kMaxSamplingRateCount = 4096;
 
-  Result<FlowDatagram> decode_datagram(ByteSpan datagram);
+  Result<FlowDatagram> decode_datagram(ByteSpan datagram, uint16_t source_port = 0,
+                                       TimePoint now = {});
 
  private:
   struct Domain {
     IpfixSession session;
+    DomainTimers timers;
     uint64_t use_index = 0;
   };
-  enum class RateScope : uint8_t { kSampler, kInterface, kAll };
-  // Some routers announce the rates of all domains in one of them, so each rate is also stored
-  // without its domain.
-  using RateKey = std::tuple<std::optional<uint32_t>, RateScope, uint64_t>;
 
-  IpfixSession& select_session(uint16_t version, uint32_t domain_id);
-  Result<FlowDatagram> decode_message(ByteSpan datagram, uint16_t version);
-  void add_record(const IpfixRecord& record, FlowDatagram& output);
-  void store_sampling_rate(const IpfixValues& values, uint32_t domain_id);
-  uint32_t find_sampling_rate(const IpfixValues& values, uint32_t domain_id) const;
+  Domain& select_domain(const SessionKey& key, TimePoint now);
+  Domain* find_template_domain(const SessionKey& key, uint16_t template_id);
+  Result<FlowDatagram> decode_message(ByteSpan datagram, SessionKey key, TimePoint now);
+  FlowRecord build_record(const IpfixRecord& record, const SessionKey& key, DomainTimers& timers,
+                          TimePoint now);
 
-  std::map<std::pair<uint16_t, uint32_t>, Domain> domains_;  // By version and identifier.
+  std::map<SessionKey, Domain> domains_;
   uint64_t use_count_ = 0;
-  std::map<RateKey, uint32_t> sampling_rates_;
+  SamplingRates sampling_rates_;
+  FlowHistory history_;
 };
 
 }  // namespace bifrost

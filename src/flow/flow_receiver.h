@@ -7,7 +7,8 @@
 #include <set>
 
 #include "common/identifiers.h"
-#include "flow/flow_decoder.h"
+#include "flow/duplicate_filter.h"
+#include "flow/link_coverage.h"
 
 namespace bifrost {
 
@@ -24,11 +25,15 @@ struct FlowConfig {
   std::vector<Prefix> agents;  // Further senders of sFlow, which have no links.
 };
 
+// The time whose samples are in the store.
+struct CoveredInterval {
+  TimePoint start;
+  TimePoint end;
+  TimePoint settled_time;  // The flows that were active at `start` are reported by then.
+};
+
 class FlowReceiver {
  public:
-  // An exporter that has sent nothing usable for this long is silent.
-  static constexpr Duration kSilenceTimeout = 10s;
-
   struct Callbacks {
     // `record` has a sampling rate, and a header or a flow.
     std::function<void(const LinkId& link, const FlowRecord& record)> on_link_record;
@@ -42,13 +47,13 @@ class FlowReceiver {
   // An exporter that stays keeps its templates.
   void set_config(const FlowConfig& config);
   void add_datagram(const Endpoint& sender, ByteSpan datagram);
-  // Updates the warning about silent exporters. Call periodically.
+  // Updates the links' coverage and the warnings about silent exporters. Call periodically.
   void check_exporters();
 
-  // Since when the link's exporter has not been silent. Absent while it is.
-  std::optional<TimePoint> find_live_start(const LinkId& link) const;
-  // The same for any exporter with links.
-  std::optional<TimePoint> find_live_start() const;
+  // The interval since the link's exporter was last silent. Absent while it is.
+  std::optional<CoveredInterval> find_covered_interval(const LinkId& link) const;
+  // The same for any link.
+  std::optional<CoveredInterval> find_covered_interval() const;
   // True if no live exporter is still to report flows that began before it became live.
   bool is_settled() const;
 
@@ -56,21 +61,22 @@ class FlowReceiver {
   struct Exporter {
     ExporterConfig config;
     FlowDecoder decoder;
-    std::map<std::pair<uint16_t, uint32_t>, uint32_t> next_sequence_numbers;  // By version, domain.
+    DuplicateFilter duplicates;
+    ExportSessions sessions;
+    std::map<LinkId, LinkCoverage> links;
     TimePoint live_start;
-    TimePoint last_time = TimePoint::min();
     Duration max_flow_duration{};
   };
 
-  bool is_live(const Exporter& exporter) const {
-    return exporter.last_time > clock_.now() - kSilenceTimeout;
-  }
+  bool is_live(const Exporter& exporter) const;
   Result<> decode_datagram(const Endpoint& sender, ByteSpan bytes);
-  static void check_sequence(const IpAddress& address, Exporter& exporter, uint16_t version,
-                             const FlowDatagram& datagram);
+  ExportSession& select_session(Exporter& exporter, const SessionKey& key) const;
   // Returns the `outcome` label of the record's counter.
-  std::string_view add_record(const IpAddress& address, Exporter& exporter,
+  std::string_view add_record(const IpAddress& address, Exporter& exporter, const SessionKey& key,
                               FlowRecord record) const;
+  std::string_view add_link_record(Exporter& exporter, const SessionKey& key, const LinkId& link,
+                                   FlowRecord& record) const;
+  void check_links();
 
   const Clock& clock_;
   const Callbacks callbacks_;
@@ -79,6 +85,7 @@ class FlowReceiver {
   std::map<IpAddress, Exporter> exporters_;
   std::map<LinkId, const Exporter*> link_exporters_;
   std::vector<IpAddress> silent_addresses_;
+  std::vector<LinkId> uncovered_links_;  // Of the exporters that are not silent.
 };
 
 void set_silent_exporter_gauge(size_t exporter_count);

@@ -24,44 +24,57 @@ AddressKey get_sample_destination(const FlowSample& each) {
 
 void FlowStore::add_header(const SampledHeader& header, uint32_t link_index, uint32_t sampling_rate,
                            TimePoint now) {
-  add_sample({.sample = {header.input, now},
-              .weight = float(sampling_rate),
-              .packet_size = float(header.input.get_packet_size()),
-              .link_index = link_index,
-              .ttl = header.ttl});
+  FlowSample sample{.sample = {header.input, now},
+                    .weight = float(sampling_rate),
+                    .packet_size = float(header.input.get_packet_size()),
+                    .link_index = link_index,
+                    .ttl = header.ttl};
+  if (Slice* slice = admit_sample(sample)) add_sample(sample, *slice);
 }
 
 void FlowStore::add_flow(const FlowSummary& flow, uint32_t link_index, uint32_t sampling_rate,
                          TimePoint now) {
-  const double duration_s =
-      to_seconds(std::clamp(flow.duration, kMinFlowDuration, kMaxFlowDuration));
+  if (flow.packet_count == 0) return;
+  const Duration duration =
+      std::clamp(std::max(flow.duration, flow.expiry_period), kMinFlowDuration, kMaxFlowDuration);
+  const double duration_s = to_seconds(duration);
   const auto packet_count = double(flow.packet_count);
-  // More samples than sampled packets would hide the sampling error.
-  const int count =
-      int(std::min({packet_count, kMaxFlowSamplesPerSecond * duration_s, kMaxSamplesPerFlow}));
   // A longer flow keeps its rate.
-  const double weight = packet_count * sampling_rate / count * duration_s /
-                        std::max(duration_s, to_seconds(flow.duration));
+  const double total_weight =
+      packet_count * sampling_rate * duration_s / std::max(duration_s, to_seconds(flow.duration));
+  // More samples than sampled packets would hide the sampling error, and thinning would remove
+  // those below its weight.
+  const TimePoint middle = now + duration / 2;
+  const int count =
+      int(std::min({packet_count, kMaxFlowSamplesPerSecond * duration_s, kMaxSamplesPerFlow,
+                    std::ceil(total_weight / std::max(1.0, get_thinned_weight(middle, middle)))}));
   synthesizer_.record_flow(flow);
   const double phase = random_.generate_fraction();
   for (int index = 0; index < count; ++index) {
+    FlowSample sample{
+        .sample = {.time = now + from_seconds(duration_s * (index + phase) / count)},
+        .weight = float(std::max(1.0, total_weight / count)),
+        .packet_size = float(std::min<double>(double(flow.byte_count) / packet_count, UINT16_MAX)),
+        .link_index = link_index,
+        .is_synthetic = true};
+    Slice* slice = admit_sample(sample);
+    if (slice == nullptr) continue;
     const FlowRecord::Content content = synthesizer_.build_header(flow, random_);
     const auto* header = std::get_if<SampledHeader>(&content);
     if (header == nullptr) return;
-    add_sample(
-        {.sample = {header->input, now + from_seconds(duration_s * (index + phase) / count)},
-         .weight = float(std::max(1.0, weight)),
-         .packet_size = float(std::min<double>(double(flow.byte_count) / packet_count, UINT16_MAX)),
-         .link_index = link_index,
-         .ttl = header->ttl,
-         .is_synthetic = true});
+    sample.sample.input = header->input;
+    sample.ttl = header->ttl;
+    add_sample(sample, *slice);
   }
 }
 
-void FlowStore::add_sample(FlowSample sample) {
+FlowStore::Slice* FlowStore::admit_sample(FlowSample& sample) {
   Slice& slice = slices_[get_slice_index(sample.sample.time)];
   sample.rank = float(random_.generate_fraction());
-  if (sample.weight / sample.rank < slice.thinned_weight) return;
+  return sample.weight / sample.rank < slice.thinned_weight ? nullptr : &slice;
+}
+
+void FlowStore::add_sample(const FlowSample& sample, Slice& slice) {
   slice.samples.push_back(sample);
   slice.is_sorted = false;
   if (slice.samples.size() == kMaxSliceSampleCount) thin_slice(slice);

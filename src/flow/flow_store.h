@@ -1,7 +1,8 @@
 // The last minute of the sampled links' traffic, as weighted samples in bounded memory.
 //
 // A flow record arrives after its packets. Its samples are spread over as much time after its
-// arrival as the flow lasted, so a steady rate is measured correctly, one active timeout late.
+// arrival as the flow lasted, or as its exporter waits between two expiries, so a steady rate is
+// measured correctly, one active timeout late.
 #pragma once
 
 #include <map>
@@ -56,8 +57,10 @@ class FlowStore {
     float thinned_weight = 0;
   };
 
-  void add_sample(FlowSample sample);
-  void thin_slice(Slice& slice);
+  // Draws the rank of `sample`. Returns null if thinning would remove it.
+  Slice* admit_sample(FlowSample& sample);
+  static void add_sample(const FlowSample& sample, Slice& slice);
+  static void thin_slice(Slice& slice);
 
   SamplingRandom random_;
   HeaderSynthesizer synthesizer_;

@@ -13,10 +13,27 @@ constexpr uint64_t kMinFirstFragmentSize = 1200;
 constexpr uint16_t kMinVlanPayloadSize = kMinEthernetPayloadSize - 4;
 constexpr uint16_t kTcpOptionAlignment = 4;
 
+// A reflector repeats its SYN-ACK. A client's SYN and its ACKs have the same flags, but two sizes.
+bool has_only_syn_acks(const FlowSummary& flow) {
+  constexpr uint8_t kEcnFlags = 0xc0;
+  constexpr uint64_t kMaxTcpHeaderSize = 60;
+  const uint64_t packet_size = flow.byte_count / flow.packet_count;
+  if ((flow.tcp_flags & ~kEcnFlags) != (kTcpFlagSyn | kTcpFlagAck) ||
+      packet_size > (flow.destination.is_ipv6 ? 40 : 20) + kMaxTcpHeaderSize) {
+    return false;
+  }
+  const bool is_from_server = flow.source_port < 1024 || flow.source_port < flow.destination_port;
+  const bool has_one_size =
+      flow.byte_count % flow.packet_count == 0 &&
+      (packet_size % kTcpOptionAlignment == 0 || packet_size == kMinEthernetPayloadSize);
+  return is_from_server || (has_one_size && flow.packet_count > 2);
+}
+
 // The flags of several packets that include ACK are those of a connection, which is mostly ACKs.
 uint8_t select_tcp_flags(const FlowSummary& flow) {
   const bool is_connection = flow.packet_count > 1 && (flow.tcp_flags & kTcpFlagAck) != 0 &&
-                             flow.tcp_flags != (kTcpFlagRst | kTcpFlagAck);
+                             flow.tcp_flags != (kTcpFlagRst | kTcpFlagAck) &&
+                             !has_only_syn_acks(flow);
   return is_connection ? kTcpFlagAck : flow.tcp_flags;
 }
 

@@ -3,6 +3,7 @@
 #include <fixbuf/public.h>
 
 #include <algorithm>
+#include <bit>
 
 namespace bifrost {
 namespace {
@@ -12,8 +13,7 @@ constexpr size_t kMessageHeaderSize = 16;
 constexpr size_t kSetHeaderSize = 4;
 constexpr size_t kMaxRecordSize = 16384;
 constexpr uint16_t kPaddingOctets = 210;
-constexpr uint16_t kSourceTransportPort = 7;
-constexpr uint16_t kDestinationTransportPort = 11;
+constexpr uint16_t kSamplingProbability = 311;
 constexpr uint16_t kIpHeaderPacketSection = 313;
 constexpr uint16_t kDataLinkFrameSection = 315;
 
@@ -23,7 +23,6 @@ struct InternalRecord {
   IpfixValues values;
   std::array<uint8_t, 256> fixed_section;
 };
-static_assert(std::has_unique_object_representations_v<InternalRecord>, "it must have no padding");
 
 struct ValueElement {
   uint16_t id = 0;
@@ -33,32 +32,51 @@ struct ValueElement {
 
 // In the order of IpfixValues.
 constexpr auto kValueElements = std::to_array<ValueElement>({
-    {1, 8, 85},    // octetDeltaCount, octetTotalCount
-    {2, 8, 86},    // packetDeltaCount, packetTotalCount
-    {302, 8, 48},  // selectorId, samplerId
-    {152, 8},      // flowStartMilliseconds
-    {153, 8},      // flowEndMilliseconds
-    {22, 4},       // flowStartSysUpTime
-    {21, 4},       // flowEndSysUpTime
-    {150, 4},      // flowStartSeconds
-    {151, 4},      // flowEndSeconds
-    {10, 4},       // ingressInterface
-    {34, 4, 50},   // samplingInterval, samplerRandomInterval
-    {305, 4},      // samplingPacketInterval
-    {306, 4},      // samplingPacketSpace
-    {309, 4},      // samplingSize
-    {310, 4},      // samplingPopulation
-    {8, 4},        // sourceIPv4Address
-    {12, 4},       // destinationIPv4Address
-    {27, 16},      // sourceIPv6Address
-    {28, 16},      // destinationIPv6Address
-    {7, 2},        // sourceTransportPort
-    {11, 2},       // destinationTransportPort
-    {6, 2},        // tcpControlBits
-    {410, 2},      // sectionExportedOctets
-    {4, 1},        // protocolIdentifier
-    {61, 1},       // flowDirection
+    {1, 8},         // octetDeltaCount
+    {2, 8},         // packetDeltaCount
+    {85, 8},        // octetTotalCount
+    {86, 8},        // packetTotalCount
+    {302, 8, 48},   // selectorId, samplerId
+    {311, 8},       // samplingProbability
+    {154, 8, 156},  // flowStartMicroseconds, flowStartNanoseconds
+    {155, 8, 157},  // flowEndMicroseconds, flowEndNanoseconds
+    {152, 8},       // flowStartMilliseconds
+    {153, 8},       // flowEndMilliseconds
+    {22, 4},        // flowStartSysUpTime
+    {21, 4},        // flowEndSysUpTime
+    {150, 4},       // flowStartSeconds
+    {151, 4},       // flowEndSeconds
+    {158, 4},       // flowStartDeltaMicroseconds
+    {159, 4},       // flowEndDeltaMicroseconds
+    {161, 4},       // flowDurationMilliseconds
+    {162, 4},       // flowDurationMicroseconds
+    {10, 4},        // ingressInterface
+    {34, 4, 50},    // samplingInterval, samplerRandomInterval
+    {305, 4},       // samplingPacketInterval
+    {306, 4},       // samplingPacketSpace
+    {307, 4},       // samplingTimeInterval
+    {308, 4},       // samplingTimeSpace
+    {309, 4},       // samplingSize
+    {310, 4},       // samplingPopulation
+    {8, 4},         // sourceIPv4Address
+    {12, 4},        // destinationIPv4Address
+    {27, 16},       // sourceIPv6Address
+    {28, 16},       // destinationIPv6Address
+    {7, 2},         // sourceTransportPort
+    {11, 2},        // destinationTransportPort
+    {6, 2},         // tcpControlBits
+    {410, 2},       // sectionExportedOctets
+    {4, 1},         // protocolIdentifier
+    {61, 1},        // flowDirection
 });
+
+constexpr size_t sum_internal_element_sizes() {
+  size_t size =
+      sizeof(fbVarfield_t) + sizeof(IpfixValues::padding) + sizeof(InternalRecord::fixed_section);
+  for (const ValueElement& element : kValueElements) size += element.size;
+  return size;
+}
+static_assert(sum_internal_element_sizes() == sizeof(InternalRecord), "it must have no padding");
 
 fbInfoModel_t* get_information_model() {
   static fbInfoModel_t* const model = fbInfoModelAlloc();
@@ -81,10 +99,11 @@ uint16_t select_element_id(const IpfixField& field) {
   if (element == kValueElements.end()) return kPaddingOctets;
   const fbInfoElement_t* definition =
       fbInfoModelGetElementByID(get_information_model(), element->id, 0);
-  // Only an integer may be sent with fewer bytes.
+  // Only an integer or a float64 may be sent with fewer bytes (RFC 7011, section 6.2).
   const bool is_integer = definition->type >= FB_UINT_8 && definition->type <= FB_UINT_64;
   const bool fits = field.length == element->size ||
-                    (is_integer && field.length > 0 && field.length < element->size);
+                    (is_integer && field.length > 0 && field.length < element->size) ||
+                    (definition->type == FB_FLOAT_64 && field.length == sizeof(float));
   return fits ? element->id : kPaddingOctets;
 }
 
@@ -117,11 +136,12 @@ Result<> IpfixSession::add_template(uint16_t id, std::span<const IpfixField> fie
   }
   fbTemplate_t* external = fbTemplateAlloc(get_information_model());
   for (const IpfixField& field : fields) {
-    added.has_ports |=
-        field.element_id == kSourceTransportPort || field.element_id == kDestinationTransportPort;
     const bool is_frame = field.element_id == kDataLinkFrameSection;
     if ((!is_frame && field.element_id != kIpHeaderPacketSection) || added.section_type) {
-      append_element(external, select_element_id(field), field.length);
+      const uint16_t element_id = select_element_id(field);
+      added.elements.set(element_id);
+      if (element_id == kSamplingProbability) added.has_float32 = field.length == sizeof(float);
+      append_element(external, element_id, field.length);
       continue;
     }
     added.section_type = is_frame ? LinkType::kEthernet : LinkType::kRawIp;
@@ -173,7 +193,10 @@ Result<> IpfixSession::decode_set(ByteSpan set,
                              : ByteSpan(record.variable_section.buf, record.variable_section.len);
       if (record.values.section_size > 0)
         section = section.first(std::min<size_t>(section.size(), record.values.section_size));
-      on_record({record.values, used.is_options, used.section_type, section, used.has_ports});
+      // libfixbuf widens a float32 as if it were an integer.
+      if (double& probability = record.values.sampling_probability; used.has_float32)
+        probability = std::bit_cast<float>(uint32_t(std::bit_cast<uint64_t>(probability)));
+      on_record({record.values, used.is_options, used.section_type, section, used.elements});
     }
   }
   if (g_error_matches(error, FB_ERROR_DOMAIN, FB_ERROR_EOM) != 0) return {};

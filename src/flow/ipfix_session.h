@@ -5,6 +5,7 @@
 // only checked templates, in which every element that Bifrost does not read is padding.
 #pragma once
 
+#include <bitset>
 #include <functional>
 #include <map>
 #include <memory>
@@ -17,6 +18,24 @@ struct fBuf_st;
 
 namespace bifrost {
 
+// The IANA elements whose presence matters.
+enum IpfixElement : uint16_t {
+  kOctetDeltaCount = 1,
+  kPacketDeltaCount = 2,
+  kProtocolIdentifier = 4,
+  kTcpControlBits = 6,
+  kSourceTransportPort = 7,
+  kDestinationTransportPort = 11,
+  kFlowEndSysUpTime = 21,
+  kFlowStartSysUpTime = 22,
+  kOctetTotalCount = 85,
+  kPacketTotalCount = 86,
+  kSelectorId = 302,  // Or samplerId.
+  kSamplingPacketSpace = 306,
+  kSamplingTimeSpace = 308,
+};
+using IpfixElements = std::bitset<512>;  // By identifier. Bifrost reads no higher one.
+
 struct IpfixField {
   uint16_t element_id = 0;  // IANA's. 0 for a vendor's element.
   uint16_t length = 0;      // 65535 if it varies.
@@ -26,17 +45,28 @@ struct IpfixField {
 struct IpfixValues {
   uint64_t byte_count;
   uint64_t packet_count;
+  uint64_t total_byte_count;
+  uint64_t total_packet_count;
   uint64_t sampler_id;
+  double sampling_probability;
+  uint64_t start_ntp_time;  // In units of 2^-32 s.
+  uint64_t end_ntp_time;
   uint64_t start_ms;
   uint64_t end_ms;
   uint32_t start_uptime_ms;
   uint32_t end_uptime_ms;
   uint32_t start_s;
   uint32_t end_s;
+  uint32_t start_age_us;  // Before the export time.
+  uint32_t end_age_us;
+  uint32_t duration_ms;
+  uint32_t duration_us;
   uint32_t input_ifindex;
   uint32_t sampling_interval;
   uint32_t selected_count;  // Of each `selected_count + skipped_count` packets.
   uint32_t skipped_count;
+  uint32_t selected_us;  // Of each `selected_us + skipped_us` microseconds.
+  uint32_t skipped_us;
   uint32_t sample_size;  // Of each `population_size` packets.
   uint32_t population_size;
   uint32_t ipv4_source;
@@ -57,7 +87,9 @@ struct IpfixRecord {
   bool is_option = false;
   std::optional<LinkType> section_type;  // Present if the template has a part of a packet.
   ByteSpan section;
-  bool has_ports = false;  // The template has one of the two.
+  const IpfixElements& elements;  // Those of the template.
+
+  bool has_element(IpfixElement id) const { return elements[id]; }
 };
 
 class IpfixSession {
@@ -77,7 +109,8 @@ class IpfixSession {
   struct Template {
     size_t min_record_size = 0;
     bool is_options = false;
-    bool has_ports = false;
+    bool has_float32 = false;  // As its samplingProbability.
+    IpfixElements elements;
     std::optional<LinkType> section_type;
     size_t fixed_section_size = 0;
     uint64_t use_index = 0;

@@ -108,14 +108,13 @@ RateWindow select_rate_window(std::span<const SampledCount> seconds) {
 }  // namespace
 
 SampledRate::SampledRate(TimePoint start, TimePoint now)
-    : start_(start),
-      now_(now),
+    : now_(now),
       slots_(size_t(std::min<Duration>(now - start + kSlotDuration, kRetentionWindow) /
                     kSlotDuration)) {}
 
 void SampledRate::add_sample(const FlowSample& sample) {
   const auto index = size_t((now_ - sample.sample.time) / kSlotDuration);
-  if (index >= slots_.size()) return;
+  if (sample.sample.time > now_ || index >= slots_.size()) return;
   add_count(slots_[index], {1, sample.weight, double{sample.weight} * sample.packet_size});
 }
 
@@ -132,8 +131,6 @@ wire::RateReport SampledRate::build_report() const {
   report.set_offered_pps(current.count.packet_count / current.duration_s);
   report.set_offered_bps(kBitsPerByte * current.count.byte_count / current.duration_s);
   report.set_observed_packet_count(uint64_t(std::round(current.count.sample_count)));
-  report.set_counted_ms(
-      to_milliseconds(std::clamp<Duration>(now_ - start_, 1ms, kRetentionWindow)));
   report.set_peak_pps(report.offered_pps());
   for (size_t age_s = 1; age_s < seconds.size(); ++age_s) {
     const RateWindow window = select_rate_window(std::span(seconds).subspan(age_s));

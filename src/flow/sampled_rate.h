@@ -27,11 +27,10 @@ class SampledRate {
   SampledRate(TimePoint start, TimePoint now);
 
   void add_sample(const FlowSample& sample);
-  // Has no ceiling.
+  // Has no ceiling and no `counted_ms`.
   wire::RateReport build_report() const;
 
  private:
-  TimePoint start_;
   TimePoint now_;
   std::vector<SampledCount> slots_;  // Newest first.
 };

@@ -63,6 +63,10 @@ void IncidentDriver::inherit_findings(const wire::IncidentFindings& findings,
                                       TimePoint report_time) {
   record_.inherit_findings(findings);
   flow_record_.inherit_findings(findings);
+  for (const wire::IncidentFindings::Entry& entry : findings.ingress()) {
+    if (entry.evidence_grade() == wire::EVIDENCE_GRADE_SAMPLED)
+      streams_.own.flow_links.confirmed_links.insert(get_directed_link(entry));
+  }
   scheduler_.record_plan(record_.has_named_entry(), true);
   inherit_leases(findings, report_time);
   redirects_.inherit_findings(findings, report_time);
@@ -216,6 +220,9 @@ void IncidentDriver::measure_victim(SampleStream* stream) {
     if (key.link.asn != environment_.local_asn || !lease.is_in_force()) continue;
     if (key.link.direction == wire::DIRECTION_IN) {
       request.inbound_rules[key.link.id].push_back(key.rule);
+      const wire::Limit& limit = lease.status->limit();
+      request.inbound_limits[key.link.id].push_back(
+          {key.rule, limit.placement() == wire::PLACEMENT_REDIRECT ? 0 : limit.rate_pps()});
     } else {
       request.limited_outbound_links.insert(key.link.id);
     }

@@ -50,9 +50,14 @@ struct FlowQuery {
   bool is_local = false;           // The requester is this member.
 };
 
+struct SampledLinkRule {
+  TrafficFilter filter;
+  double passed_pps = 0;
+};
+
 class FlowSource {
  public:
-  using RulesByLink = std::map<LinkId, std::vector<TrafficFilter>>;
+  using RulesByLink = std::map<LinkId, std::vector<SampledLinkRule>>;
 
   virtual ~FlowSource() = default;
 
@@ -60,7 +65,7 @@ class FlowSource {
   virtual bool is_receiving(const LinkId& link) const = 0;
   // Leaves each result's `kind` and `peers` to the caller.
   virtual std::vector<wire::FlowLinkResult> query_links(const FlowQuery& query) = 0;
-  // Answers as one probe of all sampled links would, without the packets that `rules` match.
+  // Answers as one probe of all sampled links would, without the packets that `rules` drop.
   // Fails while every exporter is silent.
   virtual Result<wire::SampleResponse> draw_samples(const wire::SampleRequest& request,
                                                     const RulesByLink& rules) = 0;

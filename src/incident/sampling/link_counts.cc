@@ -49,22 +49,33 @@ double sum_rates(const wire::Limit& limit) {
   return limit.rate_pps() + limit.classes().verified_pps() + limit.classes().retransmitted_pps();
 }
 
-// A flood of few flows may take only the members of a LAG whose probes are missing. The other
-// probes' counts can therefore show a flood, but not its absence.
-void remove_inconclusive_counts(const DirectedLink& link, const wire::EnforcementReport& report,
-                                std::map<TrafficFilter, LinkCount>& counts) {
-  std::erase_if(counts, [](const auto& element) { return element.second.offered_pps == 0; });
+// Removes the counts of the leases' traffic on `link` for which `is_inconclusive(count, limit)`.
+void remove_lease_counts(const DirectedLink& link, const wire::EnforcementReport& report,
+                         std::map<TrafficFilter, LinkCount>& counts, const auto& is_inconclusive) {
   for (const wire::LeaseStatus& lease : report.leases()) {
     const wire::Limit& limit = lease.limit();
     if (limit.link() != link.id.value || limit.direction() != link.direction) continue;
     const auto rule = from_wire(limit.filter());
     if (!rule) continue;
     std::erase_if(counts, [&](const auto& element) {
-      const auto& [filter, count] = element;
-      return intersects(filter, *rule) &&
-             count.offered_pps <= std::max(count.ceiling_pps.value_or(0), sum_rates(limit));
+      return intersects(element.first, *rule) && is_inconclusive(element.second, limit);
     });
   }
+}
+
+// A flood of few flows may take only the members of a LAG whose probes are missing. The other
+// probes' counts can therefore show a flood, but not its absence.
+void remove_inconclusive_counts(const DirectedLink& link, const wire::EnforcementReport& report,
+                                std::map<TrafficFilter, LinkCount>& counts) {
+  std::erase_if(counts, [](const auto& element) { return element.second.offered_pps == 0; });
+  remove_lease_counts(link, report, counts, [](const LinkCount& count, const wire::Limit& limit) {
+    return count.offered_pps <= std::max(count.ceiling_pps.value_or(0), sum_rates(limit));
+  });
+}
+
+// After a gap in a sampled link's export, a flood's records may take an active timeout to arrive.
+bool may_precede_records(const LinkCount& count, const wire::Limit& limit) {
+  return count.counted_duration < kRetentionWindow && count.peak_pps <= sum_rates(limit);
 }
 
 LinkObservation decode_flow_link(Asn asn, const wire::FlowLinkResult& result) {
@@ -136,6 +147,7 @@ void LinkCounts::record_outcome(const RoundOutcome& outcome) {
       for (const wire::FlowLinkResult& result : results->second) {
         const LinkObservation link = decode_flow_link(asn, result);
         record_link(link);
+        remove_lease_counts(link.link, report, member.links[link.link], may_precede_records);
         for (LinkCount& count : member.links[link.link] | std::views::values)
           count.is_sampled = true;
       }

@@ -423,7 +423,7 @@ void VictimMonitor::send_requests(const std::vector<SamplingPoint>& points,
       if (is_poll) request.set_max_count(0);
       loop_.post(guard_.wrap_callback([this, handle_response, request] {
         handle_response(kFlowPoint,
-                        probes_.get_flow_source()->draw_samples(request, request_.inbound_rules));
+                        probes_.get_flow_source()->draw_samples(request, request_.inbound_limits));
       }));
       continue;
     }

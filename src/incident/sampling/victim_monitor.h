@@ -31,6 +31,7 @@ struct MeasurementRequest {
   std::optional<TimePoint> end_time;
   // Those in force on own links. Their probes also see the packets that these drop.
   std::map<LinkId, std::vector<TrafficFilter>> inbound_rules;
+  FlowSource::RulesByLink inbound_limits;  // The same with their rates, for the sampled links.
   std::set<LinkId> limited_outbound_links;
   // Also asks every inbound probe, at most once a second, for a flood that the member filters.
   bool checks_inbound = true;

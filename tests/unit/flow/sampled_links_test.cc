@@ -1,4 +1,6 @@
 // Incidents whose entries are sampled links, in the alliance of incident_fixture.h.
+#include <gtest/gtest-spi.h>
+
 #include "tests/support/flow_export.h"
 #include "tests/support/memory_file_system.h"
 #include "tests/unit/incident/incident_fixture.h"
@@ -328,6 +330,34 @@ TEST_F(SampledLinkTest, OutboundLimitLastsUntilTheSampledLinksIsApproved) {
   expect_limits_throughout({"d-edge"}, 30s);
 }
 
+TEST_F(SampledLinkTest, NewDriverLimitsNoOutboundLinkBehindALimitedSampledLink) {
+  add_sampled_link("d-edge");
+  unprobed_ends_.erase("a-d@d");
+  opt_in('d');
+  add_clients(kFromD, 50);
+  start_alliance();
+  Flow& flood = add_flow(kFromD, 3000);
+  flood.spec.vector = wire::VECTOR_UDP;
+  flood.spec.source_port = 123;
+  open_incident({.filter = {make_alert().filter.destination, wire::VECTOR_UDP}});
+  run_for(10s);
+  kill_manager('a', 0);
+  expect_limits_throughout({"d-edge"}, 40s);
+  EXPECT_EQ(get_links(get_view(1).findings.ingress()), Names{"d-edge"});
+}
+
+// As behind a router-wide rule, 0.6% of the link's flood reaches the victim.
+TEST_F(SampledLinkTest, KnownIssueLinkWhoseFloodIsMostlyDroppedIsNotNamed) {
+  add_sampled_link("d-edge");
+  add_flow({"d-edge", "d-edge2"}, 8000).spec.headers.tcp_window = 512;
+  start_alliance();
+  add_flow(kFromD, 50).spec.headers.tcp_window = 512;
+  open_incident();
+  run_for(20s);
+  const Names names = get_named_links();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(names, Names{"d-edge"}), "names");
+}
+
 TEST_F(SampledLinkTest, RevokedLimitBehindAnOutboundLimitReturnsWithItsApproval) {
   add_sampled_link("d-edge");
   unprobed_ends_.erase("a-d@d");
@@ -430,6 +460,55 @@ TEST_P(MemberWithoutProbesTest, GetsAnAlertASuspectAndARuleThatEndsWithTheFlood)
   EXPECT_EQ(suspect.link(), "a-edge");
   EXPECT_TRUE(suspect.has_flood_ended());
   EXPECT_GT(suspect.share(), 0.9);
+}
+
+class OrderedSampledLimitTest : public SampledLinkTest {
+ protected:
+  void SetUp() override {
+    flow_detector_ = {.default_threshold = {2000}};
+    add_sampled_link("a-edge");
+    clients_ = &add_clients(kFromA, 100);
+    start_alliance();
+    run_for(10s);
+    flood_ = &add_flow(kFromA, 6000);
+    run_for(12s);
+    id_ = get_service().list_incidents().at(0).id;
+    override_link("a-edge", LinkOverride::MODE_ORDERED);
+    run_for(5s);
+  }
+
+  Flow* flood_ = nullptr;
+};
+
+TEST_F(OrderedSampledLimitTest, OutlastsARestartUntilTheFloodsRecordsAreDue) {
+  stop_manager('a', 0);
+  stop_manager('a', 1);
+  flood_->pps = 0;  // As if the router's active timeout held its records.
+  start_manager('a', 0);
+  start_manager('a', 1);
+  expect_limits_throughout({"a-edge"}, 50s);
+  run_for(40s);
+  EXPECT_THAT(get_limited_links(), IsEmpty());
+}
+
+TEST_F(OrderedSampledLimitTest, KeepsItsRateThroughAFailover) {
+  run_for(30s);
+  const auto get_rate_pps = [&] {
+    return get_manager('a', 1).get_orders().list_leases().at(0).limit().rate_pps();
+  };
+  const double rate_pps = get_rate_pps();
+  stop_manager('a', 0);
+  expect_limits_throughout({"a-edge"}, 30s);
+  EXPECT_LT(get_rate_pps(), 2 * rate_pps);
+}
+
+TEST_F(OrderedSampledLimitTest, PassedPacketsCountAsDelivered) {
+  run_for(10s);
+  const double passed_pps = get_manager('a').get_orders().list_leases().at(0).limit().rate_pps();
+  const wire::IncidentFindings findings = get_view().findings;
+  EXPECT_NEAR(findings.delivered_pps(), passed_pps, 0.3 * passed_pps + 100);
+  EXPECT_GT(findings.delivered_pps(), 0.7 * passed_pps);
+  EXPECT_NEAR(findings.offered_pps(), 6100, 1200);
 }
 
 INSTANTIATE_TEST_SUITE_P(HeadersAndFlows, MemberWithoutProbesTest, testing::Bool());

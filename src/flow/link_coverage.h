@@ -1,0 +1,52 @@
+// Whether an exporter's records cover one of its links. An exporter may be several processes or
+// line cards, which fail separately, and may report the same packets in several protocols.
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+
+#include "flow/export_activity.h"
+#include "flow/flow_decoder.h"
+
+namespace bifrost {
+
+struct ExportSession {
+  TimePoint start_time;
+  TimePoint receipt_time = start_time;  // Of its latest datagram, usable or not.
+  ExportActivity activity;
+  std::optional<uint32_t> next_sequence_number;
+};
+using ExportSessions = std::map<SessionKey, ExportSession>;
+
+class LinkCoverage {
+ public:
+  explicit LinkCoverage(TimePoint now) : start_time_(now) {}
+
+  // Returns false if a preferred protocol also reports the link's packets of that address family.
+  bool accept_record(const SessionKey& session, const FlowRecord& record, TimePoint now);
+  void reject_record() { ++rejected_count_; }
+  // Call periodically.
+  void update_sessions(const ExportSessions& sessions, TimePoint now);
+
+  // Since when it has been covered. Absent while it is not.
+  std::optional<TimePoint> find_start_time() const {
+    return is_covered_ ? std::optional(start_time_) : std::nullopt;
+  }
+  // The latest of its sessions. Absent if none has reported it.
+  std::optional<TimePoint> find_covered_time(const ExportSessions& sessions) const;
+
+ private:
+  // Headers of sFlow, IPFIX and NetFlow, and then flows of IPFIX and NetFlow.
+  static constexpr size_t kFormatCount = 5;
+
+  std::set<SessionKey> sessions_;  // Those that have reported the link.
+  // By address family, and by format in order of preference.
+  std::array<std::array<std::optional<TimePoint>, kFormatCount>, 2> format_times_;
+  TimePoint accept_time_ = TimePoint::min();
+  uint64_t rejected_count_ = 0;  // Since `accept_time_`.
+  bool is_covered_ = true;
+  TimePoint start_time_;
+};
+
+}  // namespace bifrost
