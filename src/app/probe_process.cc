@@ -31,6 +31,7 @@ ProbeProcess::ProbeProcess(AsioLoop& loop, Transport& transport, const ProbeConf
   // The links rotate together, and so share a wakeup and a sync. Probes that share a disk do not.
   service_options_.rotation_phase =
       loop.now() - Duration(loop.generate_random() % Duration(1s).count());
+  service_options_.search_queue = std::make_shared<SearchQueue>(loop);
 }
 
 Result<std::unique_ptr<ProbeProcess>> ProbeProcess::start(AsioLoop& loop, Transport& transport,
@@ -138,7 +139,7 @@ void ProbeProcess::start_links() {
     for (const Direction direction : kDirections) {
       link.store->add_gap(direction, {wire::GAP_REASON_NOT_RECORDING, *creation_time, loop_.now()});
     }
-    multiplexer_.start_link(id);
+    multiplexer_.start_link(id, *link.service);
   }
 }
 

@@ -152,11 +152,8 @@ class DigestStoreImpl final : public DigestStore {
     return gaps;
   }
 
-  DigestLookupResult look_up(Direction direction, const SampleBatchView& samples,
-                             const TimeEstimate& reference) const override {
+  DigestLookupResult search_buckets(Direction direction, BucketSearch& search) const override {
     DigestLookupResult result;
-    if (samples.empty()) return result;
-    BucketSearch search(samples, reference);
     visit_buckets(direction, [&](const Bucket& bucket) {
       std::vector<uint32_t> candidates = search.select_candidates(bucket);
       if (candidates.empty()) return;
@@ -428,6 +425,13 @@ class DigestStoreImpl final : public DigestStore {
 };
 
 }  // namespace
+
+DigestLookupResult DigestStore::look_up(Direction direction, const SampleBatchView& samples,
+                                        const TimeEstimate& reference) const {
+  if (samples.empty()) return {};
+  BucketSearch search(samples, reference);
+  return search_buckets(direction, search);
+}
 
 Result<std::unique_ptr<DigestStore>> DigestStore::open(
     EventLoop& loop, const std::shared_ptr<FileSystem>& file_system,

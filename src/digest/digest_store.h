@@ -47,6 +47,7 @@ struct DigestStoreOptions {
   HashImplementation hash_implementation = detect_hash_implementation();
 };
 
+class BucketSearch;
 class ProtectedSpace;
 class SegmentStore;
 
@@ -106,8 +107,10 @@ class DigestStore {
   // [t - window_before - reference.error, t + window_after + reference.error], where t is
   // reference.time minus its age. For samples with one destination, a bucket that saw nothing
   // toward it costs one bit test.
-  virtual DigestLookupResult look_up(Direction direction, const SampleBatchView& samples,
-                                     const TimeEstimate& reference) const = 0;
+  DigestLookupResult look_up(Direction direction, const SampleBatchView& samples,
+                             const TimeEstimate& reference) const;
+  // The same. `search` decodes its samples once for any number of directions and stores.
+  virtual DigestLookupResult search_buckets(Direction direction, BucketSearch& search) const = 0;
 
   // Searches the `unread_buckets` of an earlier look_up() with the same arguments. `on_done` runs
   // later, never during this call; a stalled disk delays it without bound. Its `unread_buckets`

@@ -76,11 +76,11 @@ ProbeConnections::ProbeConnections(EventLoop& loop, Transport& transport)
 void ProbeConnections::set_links(const std::set<ProbedLink>& links) {
   for (auto& [name, probe] : probes_) {
     std::erase_if(probe.links, [&, &name = name](const auto& entry) {
-      return !links.contains({name, entry.first});
+      return !links.contains({name, {entry.first}});
     });
   }
   std::erase_if(probes_, [](const auto& entry) { return entry.second.links.empty(); });
-  for (const auto& [name, link] : links) probes_[name].links.try_emplace(link);
+  for (const auto& [name, link] : links) probes_[name].links.try_emplace(link.value);
   for (auto& [id, call] : calls_) {
     if (!links.contains(call.target)) schedule_failure(id, call, 0s, ErrorCode::kUnavailable);
   }
@@ -104,7 +104,7 @@ ProbeConnections::Probe* ProbeConnections::find_probe(const std::string& probe_n
 const ProbeConnections::LinkState* ProbeConnections::find_state(const ProbedLink& target) const {
   const auto probe = probes_.find(target.probe_name);
   if (probe == probes_.end()) return nullptr;
-  const auto state = probe->second.links.find(target.link);
+  const auto state = probe->second.links.find(target.link.value);
   return state == probe->second.links.end() ? nullptr : &state->second;
 }
 
@@ -112,6 +112,11 @@ const ProbeConnections::LinkState& ProbeConnections::get_state(const ProbedLink&
   static const LinkState kEmptyState;
   const LinkState* state = find_state(target);
   return state != nullptr ? *state : kEmptyState;
+}
+
+size_t ProbeConnections::count_links(const std::string& probe_name) const {
+  const auto probe = probes_.find(probe_name);
+  return probe == probes_.end() ? 0 : probe->second.links.size();
 }
 
 std::optional<PeerStatus> ProbeConnections::get_peer_status(const std::string& probe_name) const {
@@ -172,7 +177,14 @@ void ProbeConnections::start_call(const ProbedLink& target, uint64_t request_id,
   message.set_link(target.link.value == target.probe_name ? "" : target.link.value);
   const bool is_sent =
       is_available(target) && transport_.send(get_node(target.probe_name), message);
-  add_call({target, std::move(on_done)}, request_id, response_type, is_sent, timeout);
+  add_call({target, std::move(on_done)}, request_id, response_type, is_sent,
+           timeout + get_call_allowance(target));
+}
+
+Duration ProbeConnections::get_call_allowance(const ProbedLink& target) const {
+  const Duration overload_allowance =
+      get_peer_status(target.probe_name).value_or(PeerStatus{}).overload_allowance;
+  return overload_allowance > 0s ? overload_allowance : get_round_trip_allowance(target);
 }
 
 bool ProbeConnections::accepts_shared_lookups(const ProbedLink& target) const {
@@ -193,6 +205,7 @@ void ProbeConnections::start_shared_lookup(std::vector<LinkCall> calls,
     further.set_request_id(generate_request_id());
   }
   const bool is_sent = transport_.send(get_node(calls.front().target.probe_name), message);
+  timeout += get_call_allowance(calls.front().target);
   for (size_t index = 0; index < calls.size(); ++index) {
     add_call(std::move(calls[index]), lookup.request_id() + index, wire::Envelope::kLookupResponse,
              is_sent, timeout);
@@ -212,11 +225,8 @@ void ProbeConnections::add_call(LinkCall&& link_call, uint64_t request_id,
   call_count.Increment();
   std::optional<TimePoint>& first_request_time = probes_.at(target.probe_name).first_request_time;
   if (!first_request_time) first_request_time = loop_.now();
-  const PeerStatus status = get_peer_status(target.probe_name).value_or(PeerStatus{});
   call.start_time = loop_.now();
-  schedule_failure(request_id, call,
-                   timeout + status.overload_allowance + get_round_trip_allowance(target),
-                   ErrorCode::kTimeout);
+  schedule_failure(request_id, call, timeout, ErrorCode::kTimeout);
 }
 
 void ProbeConnections::refuse_call(const ProbedLink& target, ErrorCode code,
@@ -261,7 +271,7 @@ void ProbeConnections::handle_status(const ProbedLink& source, wire::ProbeStatus
   if (find_state(source) == nullptr) return;
   Probe& probe = probes_.at(source.probe_name);
   probe.first_request_time.reset();  // The response may have been dropped from a full send queue.
-  LinkState& state = probe.links.at(source.link);
+  LinkState& state = probe.links.at(source.link.value);
   state = {std::move(status)};
   if (state.status.has_sealed_through_ns()) {
     const PeerStatus peer = get_peer_status(source.probe_name).value_or(PeerStatus{});

@@ -7,6 +7,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <unordered_map>
 
 #include "common/event_loop.h"
 #include "common/transport.h"
@@ -75,13 +76,14 @@ class ProbeConnections {
 
   // Returns an empty state for a link that is not listed.
   const LinkState& get_state(const ProbedLink& target) const;
+  size_t count_links(const std::string& probe_name) const;
   std::optional<PeerStatus> get_peer_status(const std::string& probe_name) const;
 
   static constexpr Duration kSilencePollInterval = 20ms;
 
  private:
   struct Probe {
-    std::map<LinkId, LinkState> links;
+    std::unordered_map<std::string, LinkState> links;  // By LinkId::value.
     bool is_connected = false;  // False also for a connection that predates this entry.
     TimePoint late_response_time = TimePoint::min();
     Duration response_time{};  // Of its latest lookup or summary.
@@ -108,6 +110,8 @@ class ProbeConnections {
   template <typename Response>
   void set_response_handler(wire::Envelope::BodyCase type,
                             Response* (wire::Envelope::*get_response)());
+  Duration get_call_allowance(const ProbedLink& target) const;
+  // `timeout` includes get_call_allowance().
   void add_call(LinkCall&& link_call, uint64_t request_id, wire::Envelope::BodyCase response_type,
                 bool is_sent, Duration timeout);
   void schedule_failure(uint64_t id, Call& call, Duration delay, ErrorCode code);

@@ -1,5 +1,6 @@
 #include "manager/probe_pool.h"
 
+#include <fmt/ranges.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -73,7 +74,8 @@ ProbePool::ProbePool(EventLoop& loop, Transport& transport, RosterHolder& roster
 
 void ProbePool::set_links(std::vector<Link> links) {
   configured_links_ = links;
-  std::map<LinkId, LinkProbes> previous_probes = std::exchange(link_probes_, {});
+  link_probes_.clear();
+  for (auto& [key, budget] : budgets_) budget.link_count = 0;
   std::set<ProbedLink> probed_links;
   for (Link& link : links) {
     // A kept link remembers when its peer joined the alliance.
@@ -82,11 +84,13 @@ void ProbePool::set_links(std::vector<Link> links) {
       link.peer_join_version = previous->peer_join_version;
     }
     if (!link.probe) continue;
-    link_probes_.insert(previous_probes.extract(link.id));
-    std::vector<ProbedLink>& probes = link_probes_[link.id].probes = {};
+    auto& [probes, budget_key] = link_probes_[link.id.value];
     for (const std::string& name : link.list_probe_names()) probes.push_back({name, link.id});
+    budget_key = fmt::to_string(fmt::join(link.list_probe_names(), " "));
+    ++budgets_[budget_key].link_count;
     probed_links.insert(probes.begin(), probes.end());
   }
+  std::erase_if(budgets_, [](const auto& entry) { return entry.second.link_count == 0; });
   links_ = std::move(links);
   connections_.set_links(probed_links);
   update_links();
@@ -114,7 +118,7 @@ void ProbePool::set_alert_handler(AlertHandler handler) {
 }
 
 std::span<const ProbedLink> ProbePool::list_probes(const LinkId& link) const {
-  const auto entry = link_probes_.find(link);
+  const auto entry = link_probes_.find(link.value);
   return entry == link_probes_.end() ? std::span<const ProbedLink>() : entry->second.probes;
 }
 
@@ -169,15 +173,17 @@ size_t ProbePool::count_connected_replicas() const {
          });
 }
 
-bool ProbePool::admit_lookup(const LinkId& link, const wire::LookupRequest& request,
-                             size_t byte_count) {
+bool ProbePool::admit_lookup(const LinkId& link, const wire::LookupRequest& request) {
   const auto is_reachable = [&](const ProbedLink& probe) {
     return connections_.is_available(probe);
   };
   if (!request.has_watch() || request.samples().ages_ms().empty() ||
-      std::ranges::none_of(list_probes(link), is_reachable) ||
-      link_probes_.at(link).lookup_budget.try_spend(byte_count, Asn{request.requester_asn()},
-                                                    count_connected_replicas(), loop_.now())) {
+      std::ranges::none_of(list_probes(link), is_reachable)) {
+    return true;
+  }
+  auto& [budget, link_count] = budgets_.at(link_probes_.at(link.value).budget_key);
+  if (budget.try_spend(request.ByteSizeLong(), Asn{request.requester_asn()},
+                       count_connected_replicas(), loop_.now(), link_count)) {
     return true;
   }
   static FaultCounter refusals("lookups_over_budget_total",
@@ -189,22 +195,44 @@ bool ProbePool::admit_lookup(const LinkId& link, const wire::LookupRequest& requ
 template <typename Request, typename Response>
 void ProbePool::call_probe(const ProbedLink& target, Request request, Duration timeout,
                            Callback<Response> on_done) {
-  if constexpr (std::is_same_v<Response, wire::SampleResponse>) {
-    on_done = [this, name = target.probe_name,
-               on_translated = std::move(on_done)](Result<Response> response) {
-      if (response) {
-        const PeerStatus status = connections_.get_peer_status(name).value_or(PeerStatus{});
-        *response->mutable_reference() = to_wire(status.to_local_time(response->reference()));
-      }
-      on_translated(std::move(response));
-    };
-  }
   const uint64_t id = connections_.generate_request_id();
   request.set_request_id(id);
   Envelope message;
   const Envelope::BodyCase response_type = set_request(request, message);
   connections_.start_call(target, id, message, response_type, timeout,
                           make_response_handler(std::move(on_done)));
+}
+
+void ProbePool::call_probe(const ProbedLink& target, wire::SampleRequest request, Duration timeout,
+                           Callback<wire::SampleResponse> on_done) {
+  const Result<Prefix> destination = from_wire(request.filter().destination());
+  const bool is_source_call = request.filter().has_source();
+  // Another member asks only single links, and the probe may hold a request with a min_count.
+  const bool is_queued =
+      is_source_call || (destination && request.requester_asn() == 0 && request.min_count() == 0);
+  SampleCallQueue* queue =
+      is_queued ? &sample_queues_.try_emplace(target.probe_name, loop_).first->second : nullptr;
+  auto start = [this, queue, target, request = std::move(request), timeout,
+                on_done = std::move(on_done)](bool is_expired) mutable {
+    if (is_expired) {
+      return connections_.refuse_call(target, ErrorCode::kBusy,
+                                      make_response_handler(std::move(on_done)));
+    }
+    call_probe<wire::SampleRequest, wire::SampleResponse>(
+        target, std::move(request), timeout,
+        [this, queue, name = target.probe_name,
+         on_done = std::move(on_done)](Result<wire::SampleResponse> response) {
+          if (response) {
+            const PeerStatus status = connections_.get_peer_status(name).value_or(PeerStatus{});
+            *response->mutable_reference() = to_wire(status.to_local_time(response->reference()));
+          }
+          if (queue != nullptr) queue->finish_call();
+          on_done(std::move(response));
+        });
+  };
+  if (queue == nullptr) return start(false);
+  if (is_source_call) return queue->submit_source_call(timeout, std::move(start));
+  queue->submit_call(*destination, connections_.count_links(target.probe_name), std::move(start));
 }
 
 template <typename Request, typename Response>
@@ -236,7 +264,7 @@ void ProbePool::call_link(const LinkId& link, Request request, Duration timeout,
 
 void ProbePool::request_lookup(const LinkId& link, wire::LookupRequest request, Duration timeout,
                                Callback<wire::LookupResponse> on_done) {
-  if (!admit_lookup(link, request, request.ByteSizeLong())) {
+  if (!admit_lookup(link, request)) {
     return connections_.refuse_call({.link = link}, ErrorCode::kBusy,
                                     make_response_handler(std::move(on_done)));
   }
@@ -263,17 +291,12 @@ void ProbePool::request_lookups(
         {target, make_response_handler(std::move(on_done))});
   }
   for (auto& [probe_name, calls] : calls_by_probe) {
-    const size_t byte_count = request.ByteSizeLong() / calls.size();
-    std::vector<ProbeConnections::LinkCall> admitted_calls;
-    for (ProbeConnections::LinkCall& call : calls) {
-      if (admit_lookup(call.target.link, request, byte_count)) {
-        admitted_calls.push_back(std::move(call));
-      } else {
-        connections_.refuse_call(call.target, ErrorCode::kBusy, std::move(call.on_done));
-      }
+    if (admit_lookup(calls.front().target.link, request)) {
+      connections_.start_shared_lookup(std::move(calls), request, timeout);
+      continue;
     }
-    if (admitted_calls.empty()) continue;
-    connections_.start_shared_lookup(std::move(admitted_calls), request, timeout);
+    for (ProbeConnections::LinkCall& call : calls)
+      connections_.refuse_call(call.target, ErrorCode::kBusy, std::move(call.on_done));
   }
 }
 

@@ -4,10 +4,12 @@
 #include <list>
 #include <map>
 #include <optional>
+#include <unordered_map>
 
 #include "common/event_loop.h"
 #include "manager/lookup_budget.h"
 #include "manager/probe_connections.h"
+#include "manager/sample_call_queue.h"
 #include "roster/roster.h"
 #include "trace/probe_client.h"
 
@@ -80,20 +82,26 @@ class ProbePool final : public ProbeClient {
  private:
   struct LinkProbes {
     std::vector<ProbedLink> probes;
-    LookupBudget lookup_budget;
+    std::string budget_key;  // The links on the same probes share a budget.
+  };
+  struct ProbeBudget {
+    LookupBudget budget;
+    size_t link_count = 0;
   };
 
   std::span<const ProbedLink> list_probes(const LinkId& link) const;
   template <typename Request, typename Response>
   void call_probe(const ProbedLink& target, Request request, Duration timeout,
                   Callback<Response> on_done);
+  void call_probe(const ProbedLink& target, wire::SampleRequest request, Duration timeout,
+                  Callback<wire::SampleResponse> on_done);
   template <typename Request, typename Response>
   void call_link(const LinkId& link, Request request, Duration timeout, Callback<Response> on_done);
   void poll_lag_samples(const LinkId& link, const wire::SampleRequest& request, TimePoint deadline,
                         Duration timeout, Duration retry_delay,
                         Callback<wire::SampleResponse> on_done);
   size_t count_connected_replicas() const;
-  bool admit_lookup(const LinkId& link, const wire::LookupRequest& request, size_t byte_count);
+  bool admit_lookup(const LinkId& link, const wire::LookupRequest& request);
   void update_links();
   void update_link_kinds();
   wire::ProbeSetup build_setup() const;
@@ -106,7 +114,10 @@ class ProbePool final : public ProbeClient {
   ProbeConnections connections_;
   std::vector<Link> configured_links_;
   std::vector<Link> links_;
-  std::map<LinkId, LinkProbes> link_probes_;
+  std::unordered_map<std::string, LinkProbes> link_probes_;  // By LinkId::value.
+  std::map<std::string, ProbeBudget> budgets_;
+  // By probe name. The queue of a removed probe stays, because callbacks may refer to it.
+  std::map<std::string, SampleCallQueue> sample_queues_;
   uint64_t protected_space_id_ = 0;
   bool is_setup_incomplete_ = false;
   std::list<Timer> retry_timers_;

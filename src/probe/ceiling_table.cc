@@ -36,18 +36,11 @@ bool are_rates_within(const VectorRates& rates, const VectorRates& maximums) {
   return std::ranges::equal(rates, maximums, std::less_equal());
 }
 
-// Returns the destinations at which a flood that fits one of `filters` may change the rate of
-// `vector`. Only TCP and UDP are independent: both have fragments and cause ICMP errors.
-RangeSet find_affected_ranges(std::span<const TrafficFilter> filters, Vector vector) {
-  const auto get_protocol = [](Vector each) { return get_vector_definition(each, false).protocol; };
-  std::vector<AddressRange> ranges;
-  for (const TrafficFilter& filter : filters) {
-    if (!has_ports(vector) || !has_ports(filter.vector) ||
-        get_protocol(vector) == get_protocol(filter.vector)) {
-      ranges.push_back(to_address_range(filter.destination));
-    }
-  }
-  return RangeSet(std::move(ranges));
+// Returns 0 for a TCP vector, 1 for a UDP vector, and nullopt for the others, whose rates any flood
+// may change. Only TCP and UDP are independent: both have fragments and cause ICMP errors.
+std::optional<size_t> find_protocol_index(Vector vector) {
+  if (!has_ports(vector)) return std::nullopt;
+  return get_vector_definition(vector, false).protocol == kProtocolTcp ? 0 : 1;
 }
 
 // Returns the counts of each host, subnet and protected prefix that has traffic.
@@ -125,13 +118,23 @@ void CeilingTable::restart_learning() {
 }
 
 void CeilingTable::set_watched_filters(std::span<const TrafficFilter> filters) {
-  RangeSet added_ranges;
-  for (size_t vector = 0; vector < affected_ranges_.size(); ++vector) {
-    RangeSet ranges = find_affected_ranges(filters, Vector(vector));
-    added_ranges.insert(ranges.subtract(affected_ranges_[vector]));
-    affected_ranges_[vector] = std::move(ranges);
+  std::vector<AddressRange> ranges;
+  ranges.reserve(filters.size());
+  std::array<std::vector<AddressRange>, 2> protocol_ranges;
+  for (const TrafficFilter& filter : filters) {
+    ranges.push_back(to_address_range(filter.destination));
+    const std::optional<size_t> protocol_index = find_protocol_index(filter.vector);
+    for (size_t index = 0; index < protocol_ranges.size(); ++index) {
+      if (protocol_index.value_or(index) == index) protocol_ranges[index].push_back(ranges.back());
+    }
   }
-  watched_ = affected_ranges_[wire::VECTOR_ANY];
+  RangeSet added_ranges;
+  for (size_t index = 0; index < protocol_ranges.size(); ++index) {
+    RangeSet affected(std::move(protocol_ranges[index]));
+    if (!pending_raises_.empty()) added_ranges.insert(affected.subtract(affected_ranges_[index]));
+    affected_ranges_[index] = std::move(affected);
+  }
+  watched_ = RangeSet(std::move(ranges));
   open_watched_.insert(watched_);
   std::erase_if(retained_prefixes_, [&](const auto& range) { return !watched_.overlaps(range); });
   const auto is_added = [&](const auto& item) { return added_ranges.overlaps(item.first); };
@@ -238,7 +241,8 @@ void CeilingTable::raise_unwatched_vectors(const AddressRange& range, VectorRate
                                            TimePoint time) {
   if (unlearned_.overlaps(range)) return;
   for (size_t vector = 0; vector < peaks.size(); ++vector) {
-    if (affected_ranges_[vector].overlaps(range)) peaks[vector] = 0;
+    const std::optional<size_t> index = find_protocol_index(Vector(vector));
+    if ((index ? affected_ranges_[*index] : watched_).overlaps(range)) peaks[vector] = 0;
   }
   const Entry& entry = get_entry(range);
   if (add_raise(range, entry, peaks, time) && !are_rates_within(peaks, entry.bases)) ++version_;

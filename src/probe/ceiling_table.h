@@ -112,8 +112,8 @@ class CeilingTable {
   bool has_closed_minute_ = false;
   bool has_logged_eviction_ = false;
   RangeSet watched_;
-  // By Vector: the part of `watched_` in which an incident may affect that vector's rate.
-  std::array<RangeSet, wire::Vector_ARRAYSIZE> affected_ranges_;
+  // For TCP and for UDP: the part of `watched_` in which an incident may affect its vectors' rates.
+  std::array<RangeSet, 2> affected_ranges_;
   // Learned prefixes, protected or not, that have overlapped `watched_` since they were protected.
   std::set<AddressRange> retained_prefixes_;
   RangeSet open_watched_;

@@ -42,11 +42,21 @@ void CountNotifier::send_notifications() {
   const TimePoint now = clock_.now();
   if (subscriptions_.empty() || now < next_check_time_) return;
   next_check_time_ = now + kRateCheckInterval;
+  const std::set<Prefix> active_destinations = monitor_.list_active_destinations();
+  const auto stays_silent = [&](const Subscription& subscription) {
+    return !monitor_.may_evict_watches() &&
+           std::ranges::all_of(subscription.rates,
+                               [](const MeasuredRate& rate) { return rate.pps == 0; }) &&
+           std::ranges::none_of(subscription.filters, [&](const TrafficFilter& filter) {
+             return active_destinations.contains(filter.destination);
+           });
+  };
   for (auto& [manager, subscriptions] : subscriptions_) {
     wire::Envelope message;
     std::erase_if(subscriptions, [&](const auto& element) {
       const auto& [id, subscription] = element;
       if (subscription.expiry <= now) return true;
+      if (stays_silent(subscription)) return false;
       if (monitor_.has_watches(subscription.filters) &&
           std::ranges::equal(subscription.rates, measure_rates(subscription.filters),
                              std::not_fn(is_rate_change))) {

@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kMaxSearchTimeout = 10s;
 constexpr Duration kMinPollInterval = 2ms;
+// Negligible in the rates that a search reports.
+constexpr Duration kMaxReusedDrainAge = 20ms;
 constexpr size_t kRepeatCheckSampleCount = 64;
 constexpr size_t kMinRepeatCount = 4;  // False matches put fewer samples into two buckets.
 constexpr size_t kMinCopyCount = 6;    // Fewer samples can be one client's retransmissions.
@@ -66,27 +68,35 @@ Result<> DigestSearcher::start_search(SearchRequest request, Callback on_done) {
   }
   const uint64_t search_id = next_search_id_++;
   Search& search = searches_[search_id];
-  search.samples = std::move(request.samples);
-  search.samples.set_window_after_ms(std::min<int64_t>(
-      search.samples.window_after_ms() + to_milliseconds(max_mirror_delay_), UINT32_MAX));
-  const Result<SampleBatchView> samples = SampleBatchView::create(search.samples);
-  if (!samples) {
-    searches_.erase(search_id);
-    return tl::unexpected(samples.error());
-  }
-  pending_sample_count_ += samples->size();
-  search.result = {*samples, request.reference};
+  search.batch = std::move(request.batch);
+  search.group = std::move(request.group);
+  const SampleBatchView& samples = search.batch->get_samples();
+  pending_sample_count_ += samples.size();
+  search.result = {samples, search.batch->get_reference()};
+  search.result->directions.reserve(request.directions.size());
   for (const Direction direction : request.directions) {
     search.result->directions.push_back({direction});
   }
-  search.has_window = request.is_summary || !samples->empty();
+  search.has_window = request.is_summary || !samples.empty();
   search.required_input_time = request.waits_for_input && search.has_window
                                    ? get_required_input_time(*search.result)
                                    : TimePoint::min();
-  search.deadline = loop_.now() + std::min(request.timeout, kMaxSearchTimeout);
+  search.start_time = loop_.now();
+  search.deadline = search.start_time + std::min(request.timeout, kMaxSearchTimeout);
   search.on_done = std::move(on_done);
-  wait_for_input(search_id);
+  submit_search(search_id);
   return {};
+}
+
+void DigestSearcher::submit_search(uint64_t search_id) {
+  const std::shared_ptr<SearchGroup> group = searches_.at(search_id).group;
+  if (!group) return wait_for_input(search_id);
+  queue_.submit_job(group, guard_.wrap_callback([this, search_id](bool is_expired) {
+    if (!is_expired) return wait_for_input(search_id);
+    const auto node = searches_.extract(search_id);
+    pending_sample_count_ -= node.mapped().result->samples.size();
+    node.mapped().on_done(make_error(ErrorCode::kBusy, "a lookup expired in the search queue"));
+  }));
 }
 
 TimePoint DigestSearcher::get_required_input_time(const SearchResult& result) const {
@@ -102,17 +112,25 @@ void DigestSearcher::wait_for_input(uint64_t search_id) {
   Search& search = searches_.at(search_id);
   // Read first, so that a pause during the drain leads to another one and not to a timeout.
   const TimePoint now = loop_.now();
-  recorders_.synchronize_inputs();
-  const bool has_input = std::ranges::all_of(search.result->directions, [&](const auto& result) {
-    return recorders_.get_drained_through(result.direction) >= search.required_input_time;
-  });
-  if (has_input || now >= search.deadline) return search_buckets(search_id);
+  const auto is_drained_through = [&](TimePoint time) {
+    return std::ranges::all_of(search.result->directions, [&](const auto& result) {
+      return recorders_.get_drained_through(result.direction) >= time;
+    });
+  };
+  // A drain costs several system calls per input, so the searches in the queue share one.
+  if (!is_drained_through(
+          std::max({search.start_time, search.required_input_time, now - kMaxReusedDrainAge}) +
+          1ns)) {
+    recorders_.synchronize_inputs();
+  }
+  if (is_drained_through(search.required_input_time) || now >= search.deadline)
+    return search_buckets(search_id);
   const TimePoint next_poll_time =
       now < search.required_input_time
           ? search.required_input_time
           : now + std::max(kMinPollInterval, (now - search.required_input_time) / 2);
   search.timer = loop_.schedule(std::min(next_poll_time, search.deadline) - now,
-                                [this, search_id] { wait_for_input(search_id); });
+                                [this, search_id] { submit_search(search_id); });
 }
 
 void DigestSearcher::search_buckets(uint64_t search_id) {
@@ -135,14 +153,14 @@ void DigestSearcher::search_direction(uint64_t search_id, DirectionSearchResult&
   }
   if (search.result->samples.empty()) return;
   DigestLookupResult in_memory =
-      store_.look_up(result.direction, search.result->samples, search.result->reference);
+      store_.search_buckets(result.direction, search.batch->get_bucket_search());
   result.buckets = std::move(in_memory.buckets);
   result.uncertain_buckets = std::move(in_memory.uncertain_buckets);
   if (in_memory.unread_buckets.empty()) return;
 
   search.unread_buckets[result.direction] = in_memory.unread_buckets;
   ++search.pending_read_count;
-  store_.look_up_on_disk(result.direction, search.samples, search.result->reference,
+  store_.look_up_on_disk(result.direction, search.batch->get_message(), search.result->reference,
                          std::move(in_memory.unread_buckets),
                          [this, search_id, &search, &result](DigestLookupResult on_disk) {
                            if (!searches_.contains(search_id)) return;  // It timed out.
@@ -167,13 +185,14 @@ void DigestSearcher::finish_search(uint64_t search_id) {
     for (const BucketInfo& bucket : search.unread_buckets[result.direction]) {
       result.gaps.push_back({wire::GAP_REASON_BUSY, bucket.start, bucket.end});
     }
-    count_trials(samples, result);
+    count_trials(*search.batch, result);
   }
-  search.on_done(*search.result);
+  search.on_done(std::move(*search.result));
 }
 
-void DigestSearcher::count_trials(const SampleBatchView& samples, DirectionSearchResult& result) {
+void DigestSearcher::count_trials(SearchBatch& batch, DirectionSearchResult& result) {
   if (result.buckets.empty()) return;
+  const SampleBatchView& samples = batch.get_samples();
   // Repeats of one input in one bucket are one trial. Counting them as several is safe, but would
   // keep a flood of identical packets from being confirmed, so check the matches for repeats.
   const std::vector<uint32_t> matches = select_possible_repeats(result.buckets);
@@ -187,7 +206,7 @@ void DigestSearcher::count_trials(const SampleBatchView& samples, DirectionSearc
     std::iota(indexes.begin(), indexes.end(), 0);
     max_trial_count = count_distinct_inputs(samples, indexes);
   }
-  const auto groups = group_trial_destinations(samples, *protected_prefixes_);
+  const auto groups = batch.get_trial_destinations(protected_prefixes_);
   for (BucketResult& bucket : result.buckets) {
     bucket.trial_count = std::min<size_t>(bucket.trial_count, max_trial_count);
     for (const TrialDestinations& group : groups) {

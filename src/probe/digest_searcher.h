@@ -8,13 +8,14 @@
 #include <vector>
 
 #include "probe/recorder_group.h"
-#include "probe/trial_counter.h"
+#include "probe/search_batch.h"
+#include "probe/search_queue.h"
 
 namespace bifrost {
 
 struct SearchRequest {
-  wire::SampleBatch samples;
-  TimeEstimate reference;
+  std::shared_ptr<SearchBatch> batch;
+  std::shared_ptr<SearchGroup> group;  // If null, the search never waits in the SearchQueue.
   Duration timeout{};
   std::vector<Direction> directions;
   bool waits_for_input = true;  // Needed for "not seen", but not for matches.
@@ -50,14 +51,19 @@ class DigestSearcher {
   static constexpr size_t kMaxPendingSearchCount = 4096;
   static constexpr size_t kMaxPendingSampleCount = 1 << 19;
 
-  using Callback = std::function<void(const SearchResult&)>;
+  // Gets kBusy if the search has expired in the queue.
+  using Callback = std::function<void(const Result<SearchResult>&)>;
 
-  DigestSearcher(EventLoop& loop, DigestStore& store, RecorderGroup& recorders,
+  DigestSearcher(EventLoop& loop, DigestStore& store, RecorderGroup& recorders, SearchQueue& queue,
                  Duration max_mirror_delay)
-      : loop_(loop), store_(store), recorders_(recorders), max_mirror_delay_(max_mirror_delay) {}
+      : loop_(loop),
+        store_(store),
+        recorders_(recorders),
+        queue_(queue),
+        max_mirror_delay_(max_mirror_delay) {}
 
-  // On success, `on_done` runs once, within the timeout and possibly during this call. Fails with
-  // kBusy at the limits above, and with kInvalidArgument for malformed samples.
+  // On success, `on_done` runs once, by about the timeout and possibly during this call. Fails with
+  // kBusy at the limits above.
   Result<> start_search(SearchRequest request, Callback on_done);
 
   // Returns the expected false matches of all searches so far under `destination`, in the evidence
@@ -74,9 +80,11 @@ class DigestSearcher {
 
  private:
   struct Search {
-    wire::SampleBatch samples;
+    std::shared_ptr<SearchBatch> batch;
+    std::shared_ptr<SearchGroup> group;
     std::optional<SearchResult> result;
     TimePoint required_input_time;  // Input up to here decides "not seen".
+    TimePoint start_time;
     TimePoint deadline;
     std::array<std::vector<BucketInfo>, 2> unread_buckets;  // Indexed by Direction.
     int pending_read_count = 0;
@@ -86,21 +94,24 @@ class DigestSearcher {
   };
 
   TimePoint get_required_input_time(const SearchResult& result) const;
+  void submit_search(uint64_t search_id);
   void wait_for_input(uint64_t search_id);
   void search_buckets(uint64_t search_id);
   void search_direction(uint64_t search_id, DirectionSearchResult& result);
   void finish_search(uint64_t search_id);
-  void count_trials(const SampleBatchView& samples, DirectionSearchResult& result);
+  void count_trials(SearchBatch& batch, DirectionSearchResult& result);
 
   EventLoop& loop_;
   DigestStore& store_;
   RecorderGroup& recorders_;
+  SearchQueue& queue_;
   const Duration max_mirror_delay_;
   std::shared_ptr<const PrefixIndex> protected_prefixes_ = make_prefix_set({});
   std::array<TrialCounter, 2> trial_counters_;  // Indexed by Direction.
   std::map<uint64_t, Search> searches_;
   uint64_t next_search_id_ = 0;
   size_t pending_sample_count_ = 0;
+  CallbackGuard guard_;
 };
 
 }  // namespace bifrost

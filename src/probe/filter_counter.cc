@@ -31,6 +31,7 @@ FilterSet::FilterSet(std::vector<TrafficFilter> watched_filters)
 
 void FilterCounter::add_packets(const PacketBatch& batch) {
   if (!filters_) return;
+  counts_.resize(filters_->filters.size());
   if (counts_.size() <= kMaxScannedFilterCount) {
     for (size_t index = 0; index < counts_.size(); ++index) {
       counts_[index] += count_matches(filters_->matchers[index], batch, 0, batch.packet_count);
@@ -56,7 +57,7 @@ std::vector<TrafficCount> FilterCounter::restart_counts(std::shared_ptr<const Fi
     counts_[index] += scaled_counts_[index];
   scaled_counts_.clear();
   filters_ = std::move(filters);
-  return std::exchange(counts_, std::vector<TrafficCount>(filters_ ? filters_->filters.size() : 0));
+  return std::exchange(counts_, {});
 }
 
 void FilterCounter::scale_counts(double factor) {

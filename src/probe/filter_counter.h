@@ -24,7 +24,7 @@ class FilterCounter {
   void scale_counts(double factor);
 
   // Returns the counts of the previous filters, in their order, and starts to count `filters`,
-  // which may be null.
+  // which may be null. Without a packet since the last call, the result is empty.
   std::vector<TrafficCount> restart_counts(std::shared_ptr<const FilterSet> filters);
 
  private:

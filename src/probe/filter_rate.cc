@@ -17,6 +17,7 @@ constexpr Duration kMaxRetainedLag = 5s;
 constexpr Duration kBacklogDrainTime = 750ms;
 // Mirrored packets arrive in bursts, so the count of a shorter time gives no rate.
 constexpr double kMinOfferedSeconds = 0.2;
+constexpr size_t kUsualSliceCount = 14;  // In kMeanTtlWindow.
 
 // Consecutive slices that end with the newest one.
 struct SliceSum {
@@ -82,14 +83,28 @@ void FilterRate::discount_backlog(CountedSlice& slice) {
   count.packet_count -= late_count;
 }
 
-void FilterRate::add_slice(CountedSlice slice) {
+Duration FilterRate::get_window(Duration end_lag) {
+  return kMeanTtlWindow + std::clamp<Duration>(end_lag, 0s, kMaxRetainedLag);
+}
+
+void FilterRate::skip_slice(CountedSlice slice) {
   discount_backlog(slice);
-  const Duration window = kMeanTtlWindow + std::clamp<Duration>(slice.end_lag, 0s, kMaxRetainedLag);
-  std::erase_if(slices_, [&](const CountedSlice& old) { return old.end <= slice.end - window; });
+  slices_.clear();
+}
+
+void FilterRate::add_slice(CountedSlice slice) {
+  if (slice.count.packet_count > 0) last_packet_end_ = slice.end;
+  discount_backlog(slice);
+  const TimePoint window_start = slice.end - get_window(slice.end_lag);
+  slices_.erase(slices_.begin(), std::ranges::find_if(slices_, [&](const CountedSlice& old) {
+                  return old.end > window_start;
+                }));
+  if (slices_.capacity() == 0) slices_.reserve(kUsualSliceCount);
   slices_.push_back(slice);
   SliceSum sum;
   double pps = 0;
   for (const CountedSlice& earlier : std::views::reverse(slices_)) {
+    if (is_idle()) break;
     sum.add_earlier_slice(earlier);
     pps = std::max(pps, sum.get_min_peak_pps());
     if (sum.spans_second()) break;

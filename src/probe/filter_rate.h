@@ -30,6 +30,14 @@ class FilterRate {
   // `slice` starts where the last one ended.
   void add_slice(CountedSlice slice);
 
+  // True if no retained slice has a packet. Until the next packet, the slices may be added late.
+  bool is_idle() const { return slices_.empty() || last_packet_end_ < slices_.front().end; }
+  // Like add_slice() for a slice without packets, which a later one will remove from the window.
+  // Requires is_idle().
+  void skip_slice(CountedSlice slice);
+  // The time before the end of a slice in which earlier slices are retained.
+  static Duration get_window(Duration end_lag);
+
   // Sets the fields from offered_pps to mean_ttl, offered_bps, peak_pps and peak_age_ms.
   void fill_report(TimePoint reference_time, wire::RateReport& report) const;
 
@@ -50,8 +58,9 @@ class FilterRate {
   // The same bound for the packets above the peak before the silence.
   double earlier_peak_pps_ = 0;
   double max_surplus_count_ = 0;
-  std::vector<CountedSlice> slices_;  // The last seconds, oldest first.
-  std::vector<Peak> peaks_;           // Each is newer and lower than the one before it.
+  TimePoint last_packet_end_ = TimePoint::min();  // Of the newest slice with a packet.
+  std::vector<CountedSlice> slices_;              // The last seconds, oldest first.
+  std::vector<Peak> peaks_;                       // Each is newer and lower than the one before it.
 };
 
 }  // namespace bifrost

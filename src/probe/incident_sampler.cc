@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "common/expiry.h"
+
 namespace bifrost {
 
 void IncidentSampler::request_destination(const Prefix& destination, TimePoint expiry) {
@@ -14,14 +16,15 @@ void IncidentSampler::request_destination(const Prefix& destination, TimePoint e
 
 void IncidentSampler::start_slice(std::span<const RetainedSample> link_samples, TimePoint now,
                                   Duration duration, Duration retention) {
-  if (std::erase_if(requests_, [&](const auto& entry) { return entry.second.expiry < now; }) > 0)
-    destinations_ = nullptr;
-  if (!destinations_ && !requests_.empty()) {
+  if (erase_expired_entries(requests_, now, min_expiry_) > 0) destinations_ = nullptr;
+  const auto is_thinned = [](const RetainedSample& retained) { return retained.probability < 1; };
+  if (!destinations_ && !requests_.empty() &&
+      (is_sampling_ || std::ranges::any_of(link_samples, is_thinned))) {
     const auto keys = requests_ | std::views::keys;
     destinations_ = make_prefix_set(to_address_ranges(std::vector(keys.begin(), keys.end())));
   }
   const auto is_thinned_neighbor = [&](const RetainedSample& retained) {
-    return retained.probability < 1 &&
+    return is_thinned(retained) &&
            !destinations_->contains(get_destination_key(retained.sample.input));
   };
   const bool was_sampling = is_sampling_;

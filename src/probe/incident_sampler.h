@@ -17,7 +17,7 @@ class IncidentSampler {
   IncidentSampler(RecorderGroup& recorders, Direction direction)
       : recorders_(recorders), direction_(direction) {}
 
-  // The link's own ring must sample `destination` until `expiry`.
+  // The link's own ring must sample `destination` until `expiry`, which never decreases.
   void request_destination(const Prefix& destination, TimePoint expiry);
   // Call when the link's own ring ends a slice, which lasted `duration` and has `link_samples`.
   void start_slice(std::span<const RetainedSample> link_samples, TimePoint now, Duration duration,
@@ -44,7 +44,8 @@ class IncidentSampler {
   RecorderGroup& recorders_;
   const Direction direction_;
   std::map<Prefix, Request> requests_;
-  std::shared_ptr<const PrefixIndex> destinations_;  // Of `requests_`. Null after a change.
+  TimePoint min_expiry_;
+  std::shared_ptr<const PrefixIndex> destinations_;  // Of `requests_`. Null until it is needed.
   bool is_sampling_ = false;
   SampleHistory history_;
 };

@@ -3,16 +3,19 @@
 #include <ranges>
 
 #include "common/metrics.h"
+#include "probe/probe_service.h"
 
 namespace bifrost {
 namespace {
 
 constexpr uint32_t kFirstRevisionWithLinks = 2;
 
-// An older manager would take the message for one of the link that has the probe's name.
+// An older manager would take the message for one of the link that has the probe's name. It sends
+// no request for another link, so it gets no response that names one.
 bool send_link_message(Transport& transport, const NodeId& manager, const LinkId& link,
                        const wire::Envelope& message) {
-  if (link.value == transport.get_local_node().name) return transport.send(manager, message);
+  if (link.value == transport.get_local_node().name || !message.link().empty())
+    return transport.send(manager, message);
   const std::optional<PeerStatus> status = transport.get_peer_status(manager);
   if (!status || status->protocol_revision < kFirstRevisionWithLinks) return false;
   wire::Envelope addressed = message;
@@ -37,6 +40,8 @@ class LinkMultiplexer::LinkTransport final : public Transport {
 
   using Transport::dispatch_connection_change;
   using Transport::dispatch_message;
+
+  ProbeService* service = nullptr;  // Set once the link is started.
 
  private:
   Transport& transport_;
@@ -71,43 +76,50 @@ LinkMultiplexer::LinkMultiplexer(Transport& transport) : transport_(transport) {
 LinkMultiplexer::~LinkMultiplexer() = default;
 
 Transport& LinkMultiplexer::add_link(const LinkId& link) {
-  return *(links_[link] = std::make_unique<LinkTransport>(transport_, link));
+  return *(links_[link.value] = std::make_unique<LinkTransport>(transport_, link));
 }
 
-void LinkMultiplexer::start_link(const LinkId& link) {
-  LinkTransport& transport = *links_.at(link);
+void LinkMultiplexer::start_link(const LinkId& link, ProbeService& service) {
+  LinkTransport& transport = *links_.at(link.value);
+  transport.service = &service;
   if (setup_) transport.dispatch_message(setup_->first, setup_->second);
   for (const NodeId& peer : peers_) transport.dispatch_connection_change(peer, true);
 }
 
 void LinkMultiplexer::remove_link(const LinkId& link) {
-  links_.erase(link);
+  links_.erase(link.value);
   for (const NodeId& peer : peers_) report_unknown_link(peer, link);
 }
 
-void LinkMultiplexer::route_request(const NodeId& manager, wire::Envelope& message) {
-  const LinkId id{message.link().empty() ? transport_.get_local_node().name : message.link()};
-  if (const auto link = links_.find(id); link != links_.end()) {
-    link->second->dispatch_message(manager, message);
-    return;
-  }
+LinkMultiplexer::LinkTransport* LinkMultiplexer::find_link(const NodeId& manager,
+                                                           const std::string& name) {
+  const std::string& id = name.empty() ? transport_.get_local_node().name : name;
+  if (const auto link = links_.find(id); link != links_.end() && link->second->service != nullptr)
+    return link->second.get();
   get_counter("probe_refused_requests_total", "Requests answered as busy.",
               {{"reason", "unknown_link"}})
       .Increment();
-  report_unknown_link(manager, id);
+  report_unknown_link(manager, {id});
+  return nullptr;
 }
 
-// Each link gets a copy, because its handler moves from the message.
+void LinkMultiplexer::route_request(const NodeId& manager, wire::Envelope& message) {
+  if (LinkTransport* link = find_link(manager, message.link()))
+    link->dispatch_message(manager, message);
+}
+
 void LinkMultiplexer::route_lookups(const NodeId& manager, wire::Envelope& message) {
-  const auto further_links =
-      std::exchange(*message.mutable_lookup_request()->mutable_further_links(), {});
-  for (const wire::LookupRequest::FurtherLink& further : further_links) {
-    wire::Envelope copy = message;
-    copy.set_link(further.link());
-    copy.mutable_lookup_request()->set_request_id(further.request_id());
-    route_request(manager, copy);
-  }
-  route_request(manager, message);
+  wire::LookupRequest& request = *message.mutable_lookup_request();
+  std::optional<Result<std::shared_ptr<const DecodedLookup>>> lookup;
+  const auto route_lookup = [&](const std::string& name, uint64_t request_id) {
+    const LinkTransport* link = find_link(manager, name);
+    if (link == nullptr) return;
+    if (!lookup) lookup = link->service->decode_lookup(manager, request);
+    link->service->handle_lookup(manager, request_id, *lookup);
+  };
+  for (const wire::LookupRequest::FurtherLink& further : request.further_links())
+    route_lookup(further.link(), further.request_id());
+  route_lookup(message.link(), request.request_id());
 }
 
 // The handlers of these types do not move from the message.

@@ -12,27 +12,32 @@
 
 namespace bifrost {
 
+class ProbeService;
+
 class LinkMultiplexer {
  public:
   explicit LinkMultiplexer(Transport& transport);
   ~LinkMultiplexer();
 
-  // The result is valid until remove_link(). Set its handlers, and then call start_link().
+  // The result is valid until remove_link(). Create the link's service with it, and then call
+  // start_link().
   Transport& add_link(const LinkId& link);
   // Passes the connected managers and the latest setup to the link.
-  void start_link(const LinkId& link);
+  void start_link(const LinkId& link, ProbeService& service);
   void remove_link(const LinkId& link);
 
  private:
   class LinkTransport;
 
+  // Returns null, and tells `manager`, unless the link has been started. See Envelope.link.
+  LinkTransport* find_link(const NodeId& manager, const std::string& name);
   void route_request(const NodeId& manager, wire::Envelope& message);
   void route_lookups(const NodeId& manager, wire::Envelope& message);
   void broadcast_message(const NodeId& manager, wire::Envelope& message);
   void report_unknown_link(const NodeId& manager, const LinkId& link);
 
   Transport& transport_;
-  std::map<LinkId, std::unique_ptr<LinkTransport>> links_;
+  std::map<std::string, std::unique_ptr<LinkTransport>> links_;
   std::set<NodeId> peers_;
   SetupMerger setup_merger_;
   std::optional<std::pair<NodeId, wire::Envelope>> setup_;  // The latest one, and its sender.

@@ -1,5 +1,6 @@
 #include "probe/packet_sampler.h"
 
+#include "common/expiry.h"
 #include "common/protocol_limits.h"
 
 namespace bifrost {
@@ -44,8 +45,8 @@ void PacketSampler::start_slice() {
   const Duration duration = now - std::exchange(slice_start_, now);
   size_t expired_count = 0;
   for (const Direction direction : kDirections) {
-    expired_count += std::erase_if(requested_prefixes_[direction],
-                                   [&](const auto& entry) { return entry.second.expiry < now; });
+    expired_count +=
+        erase_expired_entries(requested_prefixes_[direction], now, min_prefix_expiries_[direction]);
     std::vector<RetainedSample> samples;
     recorders_.visit_recordings(direction, [&](Recording& recording) {
       recording.flow_table.remove_flows_before(now - retention_);

@@ -113,6 +113,7 @@ class PacketSampler final : public SampleProvider {
       IncidentSampler(recorders_, wire::DIRECTION_IN),
       IncidentSampler(recorders_, wire::DIRECTION_OUT)};
   std::array<std::map<Prefix, RequestedPrefix>, 2> requested_prefixes_;
+  std::array<TimePoint, 2> min_prefix_expiries_;
   std::list<PendingQuery> pending_queries_;
 };
 

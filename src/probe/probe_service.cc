@@ -50,11 +50,13 @@ ProbeService::ProbeService(EventLoop& loop, Transport& transport, DigestStore& s
       store_(store),
       link_(options.link.value.empty() ? LinkId{transport.get_local_node().name} : options.link),
       setup_decoder_(options.setup_decoder),
+      search_queue_(options.search_queue ? options.search_queue
+                                         : std::make_shared<SearchQueue>(loop)),
       max_mirror_delay_(options.max_mirror_delay),
       status_interval_(options.status_interval),
       add_input_problems_(options.add_input_problems),
       recorders_(loop, store, link_),
-      searcher_(loop, store, recorders_, options.max_mirror_delay),
+      searcher_(loop, store, recorders_, *search_queue_, options.max_mirror_delay),
       monitor_(loop, store, recorders_, options.rate_file_system),
       sampler_(loop, store, recorders_, options.sample_history, options.max_mirror_delay),
       profiles_(loop, monitor_.get_ceilings(), sampler_, options.rate_file_system,
@@ -103,8 +105,7 @@ ProbeService::ProbeService(EventLoop& loop, Transport& transport, DigestStore& s
   });
   transport.set_handler(Envelope::kLookupRequest, [this](const NodeId& sender, Envelope& message) {
     wire::LookupRequest& request = *message.mutable_lookup_request();
-    refuse_on_error(handle_lookup(sender, request), sender, request.request_id(),
-                    &Envelope::mutable_lookup_response);
+    handle_lookup(sender, request.request_id(), decode_lookup(sender, request));
   });
   transport.set_handler(Envelope::kSummaryRequest, [this](const NodeId& sender, Envelope& message) {
     const wire::SummaryRequest& request = message.summary_request();
@@ -138,7 +139,7 @@ void ProbeService::refuse_on_error(const Result<>& result, const NodeId& manager
   Response& response = *(message.*get_response)();
   response.set_request_id(request_id);
   response.set_is_busy(true);
-  transport_.send(manager, message);
+  send_response(manager, message);
 }
 
 // A probe that restarts while its managers are down must still sample the floods of that time.
@@ -186,43 +187,77 @@ PacketSink& ProbeService::add_recorder(std::span<const Direction> directions) {
   return sink;
 }
 
-Result<> ProbeService::handle_lookup(const NodeId& manager, wire::LookupRequest& request) {
-  const TimeEstimate reference =
-      transport_.get_peer_status(manager)->to_local_time(request.reference());
-  const Asn requester{request.requester_asn()};
-  std::vector<TrafficFilter> filters;
+Result<std::shared_ptr<const DecodedLookup>> ProbeService::decode_lookup(
+    const NodeId& manager, wire::LookupRequest& request) {
+  DecodedLookup lookup{.manager = manager,
+                       .search = {.timeout = 1ms * request.timeout_ms(),
+                                  .directions = {kDirections.begin(), kDirections.end()}},
+                       .requester = Asn{request.requester_asn()},
+                       .reports_idle_directions = request.reports_idle_directions(),
+                       .subscription_id = request.subscription_id()};
   if (request.has_watch()) {
-    BIFROST_ASSIGN(filters, decode_watched_filters(request.watch()));
-    BIFROST_TRY(has_source_filters(filters) ? source_monitor_.watch_filters(filters, requester)
-                                            : monitor_.admit_filters(filters, requester));
+    BIFROST_ASSIGN(lookup.filters, decode_watched_filters(request.watch()));
   }
-  return searcher_.start_search(
-      {std::move(*request.mutable_samples()),
-       reference,
-       1ms * request.timeout_ms(),
-       {kDirections.begin(), kDirections.end()}},
-      [this, manager, requester, filters = std::move(filters),
-       reports_idle_directions = request.reports_idle_directions(),
-       subscription_id = request.subscription_id(),
-       request_id = request.request_id()](const SearchResult& search) {
-        const bool has_destination_watch = !filters.empty() && !has_source_filters(filters);
-        // A busy link's summary excludes no destination, so it is asked about every incident.
-        // Like a link that its summary excludes, it keeps no watch for those that pass elsewhere.
-        const bool is_uninvolved = has_destination_watch && subscription_id == 0 &&
-                                   !reports_idle_directions && is_definite_miss(search) &&
-                                   !monitor_.has_traffic_or_watch(filters);
-        Envelope message;
-        if (!is_uninvolved) {
-          if (has_destination_watch) monitor_.watch_filters(filters, requester);
-          *message.mutable_lookup_response() =
-              build_lookup_response(search, reports_idle_directions, filters);
-        }
-        message.mutable_lookup_response()->set_request_id(request_id);
-        transport_.send(manager, message);
-        lookup_counter_.Increment();
-        if (subscription_id != 0 && has_destination_watch)
-          count_notifier_.add_subscription(manager, subscription_id, filters);
-      });
+  BIFROST_ASSIGN(lookup.search.batch,
+                 create_batch(std::move(*request.mutable_samples()), manager, request.reference()));
+  // Renewals depend on the lookups without samples, which search nothing.
+  if (!lookup.search.batch->get_samples().empty()) {
+    lookup.search.group = std::make_shared<SearchGroup>(
+        request.has_watch() ? search_queue_->get_round_priority(get_owned_prefix(lookup.filters[0]))
+                            : SearchPriority::kTrace,
+        loop_.now() + lookup.search.timeout);
+  }
+  return std::make_shared<const DecodedLookup>(std::move(lookup));
+}
+
+Result<std::shared_ptr<SearchBatch>> ProbeService::create_batch(
+    wire::SampleBatch samples, const NodeId& manager, const wire::ReferenceTime& reference) const {
+  return SearchBatch::create(std::move(samples),
+                             transport_.get_peer_status(manager)->to_local_time(reference),
+                             max_mirror_delay_);
+}
+
+void ProbeService::handle_lookup(const NodeId& manager, uint64_t request_id,
+                                 const Result<std::shared_ptr<const DecodedLookup>>& lookup) {
+  refuse_on_error(lookup ? start_lookup(request_id, *lookup) : tl::unexpected(lookup.error()),
+                  manager, request_id, &Envelope::mutable_lookup_response);
+}
+
+Result<> ProbeService::start_lookup(uint64_t request_id,
+                                    const std::shared_ptr<const DecodedLookup>& lookup) {
+  BIFROST_TRY(has_source_filters(lookup->filters)
+                  ? source_monitor_.watch_filters(lookup->filters, lookup->requester)
+                  : monitor_.admit_filters(lookup->filters, lookup->requester));
+  return searcher_.start_search(lookup->search,
+                                [this, request_id, lookup](const Result<SearchResult>& search) {
+                                  if (search) return answer_lookup(request_id, *lookup, *search);
+                                  refuse_on_error(tl::unexpected(search.error()), lookup->manager,
+                                                  request_id, &Envelope::mutable_lookup_response);
+                                });
+}
+
+void ProbeService::answer_lookup(uint64_t request_id, const DecodedLookup& lookup,
+                                 const SearchResult& search) {
+  const std::vector<TrafficFilter>& filters = lookup.filters;
+  if (!filters.empty() && !search.samples.empty())
+    search_queue_->record_round(get_owned_prefix(filters[0]));
+  const bool has_destination_watch = !filters.empty() && !has_source_filters(filters);
+  // A busy link's summary excludes no destination, so it is asked about every incident.
+  // Like a link that its summary excludes, it keeps no watch for those that pass elsewhere.
+  const bool is_uninvolved = has_destination_watch && lookup.subscription_id == 0 &&
+                             !lookup.reports_idle_directions && is_definite_miss(search) &&
+                             !monitor_.has_traffic_or_watch(filters);
+  Envelope message;
+  if (!is_uninvolved) {
+    if (has_destination_watch) monitor_.watch_filters(filters, lookup.requester);
+    *message.mutable_lookup_response() =
+        build_lookup_response(search, lookup.reports_idle_directions, filters);
+  }
+  message.mutable_lookup_response()->set_request_id(request_id);
+  send_response(lookup.manager, message);
+  lookup_counter_.Increment();
+  if (lookup.subscription_id != 0 && has_destination_watch)
+    count_notifier_.add_subscription(lookup.manager, lookup.subscription_id, filters);
 }
 
 wire::LookupResponse ProbeService::build_lookup_response(
@@ -266,23 +301,23 @@ wire::LookupResponse ProbeService::build_lookup_response(
 
 Result<> ProbeService::handle_summary_request(const NodeId& manager,
                                               const wire::SummaryRequest& request) {
-  SearchRequest search_request{
-      .reference = transport_.get_peer_status(manager)->to_local_time(request.reference()),
-      .timeout = 1ms * request.timeout_ms(),
-      .directions = {kDirections.begin(), kDirections.end()},
-      .is_summary = true};
-  search_request.samples.set_window_before_ms(request.start_age_ms());
+  wire::SampleBatch window;
+  window.set_window_before_ms(request.start_age_ms());
+  BIFROST_ASSIGN(auto batch, create_batch(std::move(window), manager, request.reference()));
   return searcher_.start_search(
-      std::move(search_request),
+      {.batch = std::move(batch),
+       .timeout = 1ms * request.timeout_ms(),
+       .directions = {kDirections.begin(), kDirections.end()},
+       .is_summary = true},
       [this, manager, request_id = request.request_id(),
-       space_id = request.protected_space_id()](const SearchResult& search) {
+       space_id = request.protected_space_id()](const Result<SearchResult>& search) {
         Envelope message;
-        *message.mutable_summary_response() = encode_summary(search, store_, space_id);
+        *message.mutable_summary_response() = encode_summary(*search, store_, space_id);
         message.mutable_summary_response()->set_request_id(request_id);
         message.mutable_summary_response()->set_coverage_version(recorders_.get_coverage_version());
-        recorders_.mark_summarized(search.reference.time);
+        recorders_.mark_summarized(search->reference.time);
         send_status_if_coverage_changed();
-        transport_.send(manager, message);
+        send_response(manager, message);
       });
 }
 
@@ -295,7 +330,7 @@ Result<> ProbeService::handle_sample_request(const NodeId& manager,
         add_capture_loss(direction, response);
         Envelope message;
         *message.mutable_sample_response() = std::move(response);
-        transport_.send(manager, message);
+        send_response(manager, message);
       });
 }
 
@@ -313,14 +348,15 @@ Result<> ProbeService::handle_evidence_request(const NodeId& manager,
   BIFROST_TRY(validate_direction(request.direction()));
   BIFROST_ASSIGN(const TrafficFilter filter, from_wire(request.filter()));
   BIFROST_ASSIGN(wire::SampleBatch samples, select_evidence_samples(request.samples(), filter));
+  BIFROST_ASSIGN(auto batch, create_batch(std::move(samples), manager, request.reference()));
   return searcher_.start_search(
-      {.samples = std::move(samples),
-       .reference = transport_.get_peer_status(manager)->to_local_time(request.reference()),
+      {.batch = std::move(batch),
        .timeout = kEvidenceTimeout,
        .directions = {request.direction()},
        .waits_for_input = false},
       [this, manager, filter, is_inbound = request.direction() == wire::DIRECTION_IN,
-       request_id = request.request_id()](const SearchResult& search) {
+       request_id = request.request_id()](const Result<SearchResult>& outcome) {
+        const SearchResult& search = *outcome;
         Envelope message;
         wire::EvidenceResponse& response = *message.mutable_evidence_response();
         response.set_request_id(request_id);
@@ -335,7 +371,7 @@ Result<> ProbeService::handle_evidence_request(const NodeId& manager,
                                                      : peer_monitor_->report_peers(filter);
           response.mutable_peer_rates()->Add(peers.begin(), peers.end());
         }
-        transport_.send(manager, message);
+        send_response(manager, message);
       });
 }
 
@@ -492,6 +528,12 @@ void ProbeService::send_status_if_coverage_changed() {
   if (std::exchange(reported_coverage_version_, version) != version) {
     send_to_managers(build_status());
   }
+}
+
+// A LinkMultiplexer would have to copy a message without its link.
+void ProbeService::send_response(const NodeId& manager, Envelope& message) {
+  if (link_.value != transport_.get_local_node().name) message.set_link(link_.value);
+  transport_.send(manager, message);
 }
 
 void ProbeService::send_to_managers(const Envelope& message) {

@@ -35,6 +35,17 @@ struct ProbeOptions {
   // The links of one probe share these. By default, the phase is random.
   std::optional<TimePoint> rotation_phase;
   std::shared_ptr<SetupDecoder> setup_decoder = std::make_shared<SetupDecoder>();
+  std::shared_ptr<SearchQueue> search_queue;  // By default, the link has its own.
+};
+
+// A LookupRequest, for any number of a probe's links.
+struct DecodedLookup {
+  NodeId manager;
+  SearchRequest search;
+  std::vector<TrafficFilter> filters;  // Of its watch.
+  Asn requester;
+  bool reports_idle_directions = false;
+  uint64_t subscription_id = 0;
 };
 
 class ProbeService {
@@ -48,6 +59,13 @@ class ProbeService {
   // Like RecorderGroup::add_recorder(), but also while the loop runs.
   PacketSink& add_recorder(std::span<const Direction> directions);
 
+  // Moves the samples from `request`. The result is valid for every link of the probe.
+  Result<std::shared_ptr<const DecodedLookup>> decode_lookup(const NodeId& manager,
+                                                             wire::LookupRequest& request);
+  // Responds to `manager` once, also if `lookup` is an error.
+  void handle_lookup(const NodeId& manager, uint64_t request_id,
+                     const Result<std::shared_ptr<const DecodedLookup>>& lookup);
+
   // Of the retention window, as of the latest status.
   double get_coverage_fraction() const { return coverage_fraction_; }
   // Fails while a direction has no connected input.
@@ -57,7 +75,11 @@ class ProbeService {
   void restore_own_prefixes();
   void store_own_prefixes(const wire::ProbeSetup& setup);
   void handle_setup(const wire::ProbeSetup& setup);
-  Result<> handle_lookup(const NodeId& manager, wire::LookupRequest& request);
+  Result<std::shared_ptr<SearchBatch>> create_batch(wire::SampleBatch samples,
+                                                    const NodeId& manager,
+                                                    const wire::ReferenceTime& reference) const;
+  Result<> start_lookup(uint64_t request_id, const std::shared_ptr<const DecodedLookup>& lookup);
+  void answer_lookup(uint64_t request_id, const DecodedLookup& lookup, const SearchResult& search);
   Result<> handle_summary_request(const NodeId& manager, const wire::SummaryRequest& request);
   Result<> handle_sample_request(const NodeId& manager, const wire::SampleRequest& request);
   Result<> handle_evidence_request(const NodeId& manager, const wire::EvidenceRequest& request);
@@ -82,6 +104,7 @@ class ProbeService {
   wire::Envelope build_status();
   void send_status_if_due();
   void send_status_if_coverage_changed();
+  void send_response(const NodeId& manager, wire::Envelope& message);
   void send_to_managers(const wire::Envelope& message);
 
   EventLoop& loop_;
@@ -89,6 +112,7 @@ class ProbeService {
   DigestStore& store_;
   const LinkId link_;
   const std::shared_ptr<SetupDecoder> setup_decoder_;
+  const std::shared_ptr<SearchQueue> search_queue_;
   const Duration max_mirror_delay_;
   const Duration status_interval_;
   const std::function<void(wire::ProbeStatus& status)> add_input_problems_;

@@ -5,7 +5,8 @@
 namespace bifrost {
 
 RangeSet::RangeSet(std::vector<AddressRange> ranges) {
-  std::ranges::sort(ranges);
+  if (!std::ranges::is_sorted(ranges)) std::ranges::sort(ranges);
+  ranges_.reserve(ranges.size());
   for (const AddressRange& range : ranges) {
     if (ranges_.empty() || ranges_.back().last < range.first) {
       ranges_.push_back(range);
@@ -17,8 +18,9 @@ RangeSet::RangeSet(std::vector<AddressRange> ranges) {
 
 void RangeSet::insert(const RangeSet& other) {
   if (other.empty() || other == *this) return;
-  ranges_.insert(ranges_.end(), other.ranges_.begin(), other.ranges_.end());
-  *this = RangeSet(std::move(ranges_));
+  std::vector<AddressRange> ranges(ranges_.size() + other.ranges_.size());
+  std::ranges::merge(ranges_, other.ranges_, ranges.begin());
+  *this = RangeSet(std::move(ranges));
 }
 
 RangeSet RangeSet::intersect(const RangeSet& other) const {
@@ -34,7 +36,9 @@ RangeSet RangeSet::intersect(const RangeSet& other) const {
 }
 
 RangeSet RangeSet::subtract(const RangeSet& other) const {
+  if (other == *this) return {};
   RangeSet complement;
+  complement.ranges_.reserve(other.ranges_.size() + 1);
   AddressKey first = 0;
   for (const AddressRange& range : other.ranges_) {
     if (first < range.first) complement.ranges_.push_back({first, range.first - 1});

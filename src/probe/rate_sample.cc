@@ -165,12 +165,15 @@ void RateSample::reduce_entries(size_t max_entry_count, SamplingRandom& random) 
 
 std::span<const RateEntry> RateSample::find_entries(const Prefix& destination) const {
   const AddressRange range = to_address_range(destination);
-  return {std::ranges::lower_bound(entries_, range.first, {}, &RateEntry::destination),
-          std::ranges::upper_bound(entries_, range.last, {}, &RateEntry::destination)};
+  const auto first = std::ranges::lower_bound(entries_, range.first, {}, &RateEntry::destination);
+  if (first == entries_.end() || first->destination > range.last) return {};
+  return {first,
+          std::ranges::upper_bound(first, entries_.end(), range.last, {}, &RateEntry::destination)};
 }
 
 TrafficCount RateSample::count_packets(const TrafficFilter& filter) const {
   TrafficCount count;
+  if (entries_.empty()) return count;
   const bool has_fields =
       filter.source_port || filter.destination_port || filter.upper_layer_length;
   visit_groups(find_entries(filter.destination), [&](std::span<const RateEntry> group) {

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "common/expiry.h"
 #include "common/protocol_limits.h"
 
 namespace bifrost {
@@ -12,69 +13,119 @@ constexpr Duration kPeerSampleDuration = 1s;
 
 }  // namespace
 
+auto* SourceMonitor::find_watch(auto& watches, const TrafficFilter& filter) {
+  const auto [first, last] = watches.equal_range(get_owned_prefix(filter));
+  const auto entry =
+      std::find_if(first, last, [&](const auto& each) { return *each.second.filter == filter; });
+  return entry == last ? nullptr : &entry->second;
+}
+
 Result<> SourceMonitor::watch_filters(std::span<const TrafficFilter> filters, Asn requester) {
   recorders_.synchronize_inputs();
   close_slice();
   const TimePoint now = loop_.now();
-  const size_t new_count = std::ranges::count_if(
-      filters, [&](const TrafficFilter& filter) { return !watches_.contains(filter); });
+  const size_t new_count = std::ranges::count_if(filters, [&](const TrafficFilter& filter) {
+    return find_watch(watches_, filter) == nullptr;
+  });
   if (new_count > 0) {
-    const size_t own_count =
-        std::ranges::count(watches_ | std::views::values, requester, &Watch::requester);
+    const size_t own_count = watch_counts_[requester];
     if (watches_.size() + new_count > kMaxWatchCount ||
         own_count + new_count > kMaxRequesterWatchCount) {
       return make_error(ErrorCode::kBusy, "{} has {} of the {} source-keyed watches", requester,
                         own_count, watches_.size());
     }
+    create_recorders();
   }
-  if (is_idle()) slice_start_ = now;
+  if (is_idle()) slice_ends_ = {slice_start_ = now};
   for (const TrafficFilter& filter : filters) {
-    Watch& watch = watches_.try_emplace(filter, Watch{now, now, requester}).first->second;
-    watch.expiry = now + kWatchLifetime;
+    if (Watch* watch = find_watch(watches_, filter)) {
+      watch->expiry = now + kWatchLifetime;
+      continue;
+    }
+    const auto added = std::make_shared<const TrafficFilter>(filter);
+    watches_.emplace(get_owned_prefix(filter), Watch{added, now, now + kWatchLifetime, requester});
+    ++watch_counts_[requester];
+    for (const Direction direction : kDirections) {
+      recorders_.visit_recordings(
+          direction, [&](Recording& recording) { recording.source_recorder->add_filter(added); });
+    }
   }
-  if (new_count == 0) return {};
-  rebuild_filters();
-  update_recorders();
   return {};
 }
 
 void SourceMonitor::close_slice() {
   const TimePoint now = loop_.now();
   if (is_idle() || now - slice_start_ < kMinSourceSliceDuration) return;
-  const TimePoint start = std::exchange(slice_start_, now);
-  if (std::erase_if(watches_, [&](const auto& entry) { return entry.second.expiry < now; }) > 0)
-    rebuild_filters();
-  update_recorders();  // An input may be new.
+  slice_start_ = now;
+  remove_expired_watches(now);
+  if (is_idle()) return;
+  create_recorders();  // An input may be new.
+  take_counts();
+  std::erase_if(active_watches_, [&](Watch* watch) {
+    for (const Direction direction : kDirections) {
+      watch->rates[direction].add_slice({.start = watch->rate_end,
+                                         .end = now,
+                                         .count = std::exchange(watch->open_counts[direction], {}),
+                                         .is_exact = true});
+    }
+    watch->rate_end = now;
+    watch->is_active = !std::ranges::all_of(watch->rates, &FilterRate::is_idle);
+    return !watch->is_active;
+  });
+  slice_ends_.push_back(now);
+  while (slice_ends_[1] <= now - FilterRate::get_window(0s)) slice_ends_.erase(slice_ends_.begin());
+}
+
+void SourceMonitor::take_counts() {
   for (const Direction direction : kDirections) {
-    std::vector<TrafficCount> counts(watches_.size());
+    std::vector<std::pair<SourceFilter, TrafficCount>> counts;
     recorders_.visit_recordings(direction, [&](Recording& recording) {
-      for (size_t index = 0; const TrafficFilter& filter : watches_ | std::views::keys)
-        counts[index++] +=
-            std::exchange(recording.source_recorder->find_traffic(filter)->count, {});
+      std::ranges::move(recording.source_recorder->take_counts(), std::back_inserter(counts));
     });
-    for (size_t index = 0; Watch & watch : watches_ | std::views::values) {
-      watch.rates[direction].add_slice({.start = std::max(start, watch.start),
-                                        .end = now,
-                                        .count = counts[index++],
-                                        .is_exact = true});
+    for (const auto& [filter, count] : counts) {
+      Watch& watch = *find_watch(watches_, *filter);
+      watch.open_counts[direction] += count;
+      if (std::exchange(watch.is_active, true)) continue;
+      active_watches_.push_back(&watch);
+      for (FilterRate& rate : watch.rates) add_empty_slices(watch.rate_end, rate);
+      watch.rate_end = std::max(watch.rate_end, slice_ends_.back());
     }
   }
 }
 
-void SourceMonitor::rebuild_filters() {
-  const auto filters = watches_ | std::views::keys;
-  filters_ = is_idle() ? nullptr
-                       : std::make_shared<SourceFilterSet>(
-                             std::vector<TrafficFilter>(filters.begin(), filters.end()));
+void SourceMonitor::add_empty_slices(TimePoint start, FilterRate& rate) const {
+  for (const TimePoint end : slice_ends_) {
+    if (end <= start) continue;
+    rate.add_slice({.start = std::exchange(start, end), .end = end, .is_exact = true});
+  }
 }
 
-void SourceMonitor::update_recorders() {
+void SourceMonitor::remove_expired_watches(TimePoint now) {
+  if (now <= min_expiry_) return;
+  std::vector<SourceFilter> filters;
+  for (const Watch& watch : watches_ | std::views::values) {
+    if (watch.expiry >= now) continue;
+    filters.push_back(watch.filter);
+    --watch_counts_[watch.requester];
+  }
+  std::erase_if(active_watches_, [&](const Watch* watch) { return watch->expiry < now; });
+  if (erase_expired_entries(watches_, now, min_expiry_) == 0) return;
+  std::ranges::sort(filters);
+  for (const Direction direction : kDirections) {
+    recorders_.visit_recordings(direction, [&](Recording& recording) {
+      if (is_idle()) recording.source_recorder.reset();
+      if (recording.source_recorder) recording.source_recorder->remove_filters(filters);
+    });
+  }
+}
+
+void SourceMonitor::create_recorders() {
   for (const Direction direction : kDirections) {
     recorders_.visit_recordings(direction, [&](Recording& recording) {
       std::unique_ptr<SourceRecorder>& recorder = recording.source_recorder;
-      if (!filters_) return recorder.reset();
-      if (!recorder) recorder = std::make_unique<SourceRecorder>(loop_.generate_random());
-      recorder->set_filters(filters_);
+      if (recorder) return;
+      recorder = std::make_unique<SourceRecorder>(loop_.generate_random());
+      for (const Watch& watch : watches_ | std::views::values) recorder->add_filter(watch.filter);
     });
   }
 }
@@ -82,20 +133,25 @@ void SourceMonitor::update_recorders() {
 wire::RateReport SourceMonitor::report_rates(const TrafficFilter& filter, Direction direction,
                                              TimePoint reference_time) const {
   wire::RateReport report;
-  const auto watch = watches_.find(filter);
-  if (watch == watches_.end()) return report;
-  watch->second.rates[direction].fill_report(reference_time, report);
+  const Watch* watch = find_watch(watches_, filter);
+  if (watch == nullptr) return report;
+  FilterRate rate = watch->rates[direction];
+  add_empty_slices(watch->rate_end, rate);
+  rate.fill_report(reference_time, report);
   report.set_counted_ms(
-      to_milliseconds(std::min<Duration>(loop_.now() - watch->second.start, kRetentionWindow)));
+      to_milliseconds(std::min<Duration>(loop_.now() - watch->start, kRetentionWindow)));
   return report;
 }
 
 std::vector<SourcePacket> SourceMonitor::list_packets(const TrafficFilter& filter,
                                                       Direction direction, TimePoint start) {
   std::vector<SourcePacket> packets;
+  const Watch* watch = find_watch(watches_, filter);
+  if (watch == nullptr) return packets;
   recorders_.visit_recordings(direction, [&](Recording& recording) {
-    const SourceTraffic* traffic =
-        recording.source_recorder ? recording.source_recorder->find_traffic(filter) : nullptr;
+    const SourceTraffic* traffic = recording.source_recorder
+                                       ? recording.source_recorder->find_traffic(watch->filter)
+                                       : nullptr;
     if (traffic == nullptr) return;
     std::ranges::copy_if(
         traffic->samples, std::back_inserter(packets),

@@ -35,22 +35,36 @@ class SourceMonitor {
 
  private:
   struct Watch {
+    SourceFilter filter;
     TimePoint start;
     TimePoint expiry;
-    Asn requester;                    // The one that started it.
-    std::array<FilterRate, 2> rates;  // Indexed by Direction.
+    Asn requester;  // The one that started it.
+    // An inactive watch has no recent packet, and `rates` lacks the slices after `rate_end`.
+    bool is_active = false;
+    TimePoint rate_end = start;
+    std::array<FilterRate, 2> rates;  // These two are indexed by Direction.
+    std::array<TrafficCount, 2> open_counts;
   };
 
-  void rebuild_filters();
-  void update_recorders();
+  // Returns null without a watch. `watches` is `watches_`.
+  static auto* find_watch(auto& watches, const TrafficFilter& filter);
+  void remove_expired_watches(TimePoint now);
+  // Gives each input without a recorder one with all filters.
+  void create_recorders();
+  void take_counts();
+  // Adds to `rate` the slices without packets from `start` up to the end of the last one.
+  void add_empty_slices(TimePoint start, FilterRate& rate) const;
   std::vector<SourcePacket> list_packets(const TrafficFilter& filter, Direction direction,
                                          TimePoint start);
 
   EventLoop& loop_;
   RecorderGroup& recorders_;
   TimePoint slice_start_;
-  std::map<TrafficFilter, Watch> watches_;
-  std::shared_ptr<const SourceFilterSet> filters_;  // Null without a watch.
+  std::vector<TimePoint> slice_ends_;     // Those in a FilterRate's window, and one before.
+  std::multimap<Prefix, Watch> watches_;  // By source.
+  std::vector<Watch*> active_watches_;
+  std::map<Asn, size_t> watch_counts_;  // By requester.
+  TimePoint min_expiry_;
 };
 
 }  // namespace bifrost

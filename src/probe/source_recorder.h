@@ -2,8 +2,9 @@
 // such a filter is watched.
 #pragma once
 
+#include <bitset>
 #include <boost/circular_buffer.hpp>
-#include <map>
+#include <boost/container/flat_map.hpp>
 #include <memory>
 
 #include "probe/rate_sample.h"
@@ -11,12 +12,8 @@
 
 namespace bifrost {
 
-struct SourceFilterSet {
-  explicit SourceFilterSet(std::vector<TrafficFilter> source_filters);
-
-  std::vector<TrafficFilter> filters;
-  PrefixIndex sources;
-};
+// A watched filter, which is identified by its address.
+using SourceFilter = std::shared_ptr<const TrafficFilter>;
 
 struct SourcePacket {
   RetainedSample retained;
@@ -26,6 +23,7 @@ struct SourcePacket {
 struct SourceTraffic {
   static constexpr size_t kMaxSampleCount = 512;
 
+  SourceFilter filter;
   TrafficCount count;  // Of the open slice.
   // Oldest first. At a high rate they are spread over most of the latest slice.
   boost::circular_buffer_space_optimized<SourcePacket> samples{kMaxSampleCount};
@@ -35,18 +33,31 @@ class SourceRecorder {
  public:
   explicit SourceRecorder(uint64_t seed) : random_(seed) {}
 
-  // Keeps the traffic of the filters that stay.
-  void set_filters(std::shared_ptr<const SourceFilterSet> filters);
-  // Requires set_filters(). The packets arrived within `max_read_delay_ms` before `now`.
+  // Every link of a probe gets every filter, so this rebuilds nothing.
+  void add_filter(const SourceFilter& filter);
+  // Requires sorted `filters`.
+  void remove_filters(std::span<const SourceFilter> filters);
+  // The packets arrived within `max_read_delay_ms` before `now`.
   void add_packets(const PacketBatch& batch, TimePoint now, uint32_t max_read_delay_ms);
-  // Returns null if `filter` is not in the set.
-  SourceTraffic* find_traffic(const TrafficFilter& filter);
+  // Ends the slice. Omits the filters without a packet.
+  std::vector<std::pair<SourceFilter, TrafficCount>> take_counts();
+  // Returns null if `filter` has not been added.
+  const SourceTraffic* find_traffic(const SourceFilter& filter) const;
 
  private:
+  static constexpr size_t kHashBitCount = 14;
+
+  static size_t hash_source(AddressKey first_address);
+  void index_source(const AddressRange& source);
+  void add_packet(const PacketBatch& batch, size_t index, const RetainedSample& retained,
+                  SourceTraffic& traffic);
+
   SamplingRandom random_;
-  std::shared_ptr<const SourceFilterSet> filters_;
-  std::map<TrafficFilter, SourceTraffic> traffic_;
-  std::vector<SourceTraffic*> indexed_traffic_;  // In the order of `filters_`.
+  boost::container::flat_multimap<AddressRange, std::unique_ptr<SourceTraffic>> traffic_;
+  // Of the keys of `traffic_`: their distinct host masks, and the hashes of their first addresses.
+  std::vector<AddressKey> host_masks_;
+  std::bitset<1 << kHashBitCount> source_hashes_;
+  std::vector<SourceTraffic*> counted_traffic_;  // Those with a packet in the open slice.
 };
 
 }  // namespace bifrost

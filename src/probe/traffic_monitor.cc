@@ -1,7 +1,6 @@
 #include "probe/traffic_monitor.h"
 
 #include <ranges>
-#include <set>
 
 #include "common/fault_counter.h"
 #include "common/protocol_limits.h"
@@ -15,6 +14,10 @@ constexpr Duration kMaxReportDelay = 250ms;
 // Closing a slice and changing the counted filters take time linear in the number of watches. With
 // more than this many, new watches share both, at the cost of up to kMaxReportDelay.
 constexpr size_t kMaxEagerWatchCount = 16;
+// The watches of a probe's other links mostly have no flood, and the rate table estimates them
+// well. Their start waits this long per existing watch, which bounds the time spent on updates.
+constexpr Duration kUpdateDelayPerWatch = 5ms;
+constexpr Duration kMaxUpdateDelay = 2s;
 constexpr Duration kMaxNegligibleLag = 100ms;
 // Beyond these, the probe or its input has stalled.
 constexpr Duration kMaxLiveSliceDuration = 2s;
@@ -87,22 +90,78 @@ void TrafficMonitor::close_slice() {
   const TimePoint slice_start = std::exchange(slice_start_, now);
   ceilings_.write_if_due();
 
-  const bool has_expired_watch =
-      std::erase_if(watches_, [&](const auto& entry) { return entry.second.expiry < now; }) > 0;
-  if (end_freezes() || has_expired_watch || has_pending_watches_) update_counted_filters();
-  for (auto& [filter, watch] : watches_) {
-    if (watch.start >= now && !filter.pattern.is_empty()) continue;
-    for (const Direction direction : kDirections) {
-      WatchedTraffic& traffic = watch.directions[direction];
-      const RateSlice& slice = get_rate_table(direction).get_slices_since(slice_start).back();
-      const bool is_exact = watch.start <= slice_start || !filter.pattern.is_empty();
-      traffic.rate.add_slice(is_exact ? CountedSlice{std::max(slice_start, watch.start), now,
-                                                     slice.backlog, traffic.open_count, 1, true,
-                                                     slice.end_lag}
-                                      : estimate_slice(slice, filter));
-      traffic.open_count = {};
-    }
+  for (const Direction direction : kDirections)
+    links_[direction].counted_time = get_counted_time(direction, TimePoint::min());
+
+  if (check_watch_deadlines(now) || is_filter_update_due(now)) update_counted_filters();
+  std::erase_if(active_watches_, [&](WatchMap::iterator entry) {
+    entry->second.is_active = close_watch_slice(entry->first, slice_start, entry->second);
+    return !entry->second.is_active;
+  });
+  watch_slice_end_ = now;
+}
+
+bool TrafficMonitor::close_watch_slice(const TrafficFilter& filter, TimePoint slice_start,
+                                       Watch& watch) {
+  if (watch.start >= slice_start_ && !filter.pattern.is_empty()) return true;
+  const bool is_exact = watch.start <= slice_start || !filter.pattern.is_empty();
+  bool is_active = watch.start > slice_start_;
+  for (const Direction direction : kDirections) {
+    WatchedTraffic& traffic = watch.directions[direction];
+    const RateSlice& slice = get_rate_table(direction).get_slices_since(slice_start).back();
+    add_watch_slice(direction,
+                    is_exact
+                        ? CountedSlice{std::max(slice_start, watch.start), slice_start_,
+                                       slice.backlog, traffic.open_count, 1, true, slice.end_lag}
+                        : estimate_slice(slice, filter),
+                    watch);
+    traffic.open_count = {};
+    is_active |= !traffic.rate.is_idle();
   }
+  return is_active;
+}
+
+void TrafficMonitor::add_watch_slice(Direction direction, const CountedSlice& slice,
+                                     Watch& watch) const {
+  WatchedTraffic& traffic = watch.directions[direction];
+  if (slice.count.packet_count == 0 && traffic.rate.is_idle()) return;
+  add_empty_slices(direction, watch.start, slice.start, traffic);
+  traffic.rate.add_slice(slice);
+  traffic.rate_end = slice.end;
+}
+
+void TrafficMonitor::add_empty_slices(Direction direction, TimePoint exact_start, TimePoint end,
+                                      WatchedTraffic& traffic) const {
+  if (traffic.rate_end >= end) return;
+  const RateTable& table = get_rate_table(direction);
+  const std::span<const RateSlice> slices{table.get_slices_since(traffic.rate_end).begin(),
+                                          table.get_slices_since(end).begin()};
+  for (const RateSlice& slice : slices) {
+    const TimePoint start = std::exchange(traffic.rate_end, slice.end);
+    const CountedSlice empty{start,        slice.end, slice.backlog, {}, 1, exact_start <= start,
+                             slice.end_lag};
+    slice.end <= slices.back().end - FilterRate::get_window(slices.back().end_lag)
+        ? traffic.rate.skip_slice(empty)
+        : traffic.rate.add_slice(empty);
+  }
+}
+
+void TrafficMonitor::activate_watch(WatchMap::iterator watch) {
+  if (!std::exchange(watch->second.is_active, true)) active_watches_.push_back(watch);
+}
+
+bool TrafficMonitor::check_watch_deadlines(TimePoint now) {
+  if (now < min_watch_deadline_) return false;
+  const auto is_expired = [&](const auto& entry) { return entry.second.expiry < now; };
+  std::erase_if(active_watches_, [&](WatchMap::iterator entry) { return is_expired(*entry); });
+  const bool has_expired_watch = std::erase_if(watches_, is_expired) > 0;
+  const bool has_ended_freeze = end_freezes();
+  min_watch_deadline_ = TimePoint::max();
+  for (const Watch& watch : watches_ | std::views::values) {
+    min_watch_deadline_ =
+        std::min({min_watch_deadline_, watch.expiry, watch.freeze_end.value_or(watch.expiry)});
+  }
+  return has_expired_watch || has_ended_freeze;
 }
 
 // The queries also cease while the victim's managers are away, and its flood must not be learned
@@ -189,14 +248,42 @@ void TrafficMonitor::add_table_slice(Direction direction, TimePoint now) {
   link.bit_rate.bps = std::lerp(link.bit_rate.bps, kBitsPerByte * byte_count / duration_s, weight);
 }
 
+bool TrafficMonitor::is_filter_update_due(TimePoint now) const {
+  if (!has_pending_watches_) return false;
+  const Duration delay = std::min(kUpdateDelayPerWatch * std::ssize(watches_), kMaxUpdateDelay);
+  if (delay <= kMaxReportDelay || now - filter_update_time_ >= delay) return true;
+  return std::ranges::any_of(active_watches_, [&](WatchMap::iterator entry) {
+    const auto may_be_flood = [&](const WatchedTraffic& traffic) {
+      wire::RateReport report;
+      traffic.rate.fill_report(now, report);
+      return report.offered_pps() >= kCeilingMarginPps;
+    };
+    const auto& [filter, watch] = *entry;
+    return watch.start == TimePoint::max() &&
+           (!filter.pattern.is_empty() || std::ranges::any_of(watch.directions, may_be_flood));
+  });
+}
+
+std::set<Prefix> TrafficMonitor::list_active_destinations() const {
+  std::set<Prefix> destinations;
+  for (const WatchMap::iterator watch : active_watches_)
+    destinations.insert(watch->first.destination);
+  return destinations;
+}
+
 void TrafficMonitor::update_counted_filters() {
+  filter_update_time_ = loop_.now();
   const std::shared_ptr<const FilterSet> previous = counted_filters_;
   std::vector<TrafficFilter> filters;
   filters.reserve(watches_.size());
   std::vector<TrafficFilter> frozen_filters;
   has_pending_watches_ = false;
   for (auto& [filter, watch] : watches_) {
-    if (watch.start == TimePoint::max()) watch.start = loop_.now();
+    if (watch.start == TimePoint::max()) {
+      watch.start = loop_.now();
+      for (WatchedTraffic& traffic : watch.directions)
+        if (!filter.pattern.is_empty()) traffic.rate_end = watch.start;
+    }
     filters.push_back(filter);
     if (watch.freeze_end) frozen_filters.push_back(filter);
   }
@@ -218,7 +305,9 @@ void TrafficMonitor::add_watch_counts(Direction direction, const FilterSet* filt
     for (size_t index = 0; index < counts.size(); ++index) {
       if (counts[index].observed_count == 0) continue;
       const auto watch = watches_.find(filters->filters[index]);
-      if (watch != watches_.end()) watch->second.directions[direction].open_count += counts[index];
+      if (watch == watches_.end()) continue;
+      watch->second.directions[direction].open_count += counts[index];
+      activate_watch(watch);
     }
   }
 }
@@ -226,6 +315,7 @@ void TrafficMonitor::add_watch_counts(Direction direction, const FilterSet* filt
 // The rate table has no sources or TCP fields, so a filter with a pattern starts without a history.
 TrafficMonitor::Watch TrafficMonitor::make_watch(const TrafficFilter& filter) const {
   Watch watch{.start = loop_.now()};
+  for (WatchedTraffic& traffic : watch.directions) traffic.rate_end = TimePoint::max();
   if (!filter.pattern.is_empty()) return watch;
   // A ceiling says nothing about whether a narrower filter normally has traffic.
   const bool is_whole_vector = filter == TrafficFilter{filter.destination, filter.vector};
@@ -234,8 +324,12 @@ TrafficMonitor::Watch TrafficMonitor::make_watch(const TrafficFilter& filter) co
     if (is_whole_vector && ceilings && (*ceilings)[filter.vector] > kCeilingMarginPps) {
       watch.directions[direction].rate = FilterRate((*ceilings)[filter.vector]);
     }
-    for (const RateSlice& slice : get_rate_table(direction).get_recent_slices(kRetentionWindow)) {
-      watch.directions[direction].rate.add_slice(estimate_slice(slice, filter));
+    const auto slices = get_rate_table(direction).get_recent_slices(kRetentionWindow);
+    WatchedTraffic& traffic = watch.directions[direction];
+    traffic.rate_end = slices.empty() ? slice_start_ : slices.front().start;
+    for (const RateSlice& slice : slices) {
+      if (slice.sample.empty() && traffic.rate.is_idle()) continue;
+      add_watch_slice(direction, estimate_slice(slice, filter), watch);
     }
   }
   return watch;
@@ -260,9 +354,11 @@ bool TrafficMonitor::evict_watch_for(Asn requester) {
   const auto largest =
       *std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; });
   if (largest.second <= counts[requester]) return false;
-  watches_.erase(std::ranges::min_element(watches_, {}, [&](const auto& entry) {
+  const auto evicted = std::ranges::min_element(watches_, {}, [&](const auto& entry) {
     return entry.second.requester == largest.first ? entry.second.expiry : TimePoint::max();
-  }));
+  });
+  std::erase(active_watches_, evicted);
+  watches_.erase(evicted);
   return true;
 }
 
@@ -305,9 +401,11 @@ void TrafficMonitor::watch_filters(std::span<const TrafficFilter> filters, Asn r
       watch = watches_.emplace(filter, make_watch(filter)).first;
       watch->second.requester = requester;
       watch->second.start = TimePoint::max();
+      activate_watch(watch);
     }
     has_new_freeze |= !std::exchange(watch->second.freeze_end, loop_.now() + kMinFreezeDuration);
     watch->second.expiry = loop_.now() + kWatchLifetime;
+    min_watch_deadline_ = std::min(min_watch_deadline_, *watch->second.freeze_end);
   }
   has_pending_watches_ |= has_new_freeze;
   if (has_pending_watches_ && is_eager) update_counted_filters();
@@ -329,9 +427,16 @@ wire::RateReport TrafficMonitor::report_rates(const TrafficFilter& filter, Direc
   const Watch& watch =
       entry != watches_.end() ? entry->second : refused_watch.emplace(make_watch(filter));
   wire::RateReport report;
-  watch.directions[direction].rate.fill_report(reference_time, report);
-  report.set_counted_ms(to_milliseconds(
-      get_counted_time(direction, filter.pattern.is_empty() ? TimePoint::min() : watch.start)));
+  if (const WatchedTraffic& traffic = watch.directions[direction]; traffic.rate.is_idle()) {
+    WatchedTraffic current = traffic;
+    add_empty_slices(direction, watch.start, watch_slice_end_, current);
+    current.rate.fill_report(reference_time, report);
+  } else {
+    traffic.rate.fill_report(reference_time, report);
+  }
+  report.set_counted_ms(to_milliseconds(filter.pattern.is_empty()
+                                            ? links_[direction].counted_time
+                                            : get_counted_time(direction, watch.start)));
   // An estimated rate has the sampling error that only the table's ceilings allow for.
   if (const auto ceilings =
           report.is_exact() ? ceilings_.find_precise_ceilings(direction, filter.destination)

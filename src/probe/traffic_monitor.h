@@ -5,6 +5,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "common/bit_rate.h"
 #include "common/metrics.h"
@@ -49,6 +50,9 @@ class TrafficMonitor {
     return std::ranges::all_of(filters,
                                [&](const auto& filter) { return watches_.contains(filter); });
   }
+  // A watch of any other destination reports an offered rate of 0.
+  std::set<Prefix> list_active_destinations() const;
+  bool may_evict_watches() const { return watches_.size() == kMaxWatchCount; }
   wire::RateReport report_rates(const TrafficFilter& filter, Direction direction,
                                 TimePoint reference_time) const;
 
@@ -73,30 +77,46 @@ class TrafficMonitor {
     prometheus::Counter& byte_counter;
     PacketRate rate;
     BitRate bit_rate;
-    Duration input_lag{};  // At the end of the last slice.
+    Duration input_lag{};     // At the end of the last slice.
+    Duration counted_time{};  // get_counted_time() of the whole retention window.
     std::vector<RecordedSecond> new_seconds;
     Timer learning_timer;  // Ends a slice together with a learning period.
   };
   struct WatchedTraffic {
     TrafficCount open_count;
+    // Most watches of a probe with many links count nothing, and must cost nothing per slice. An
+    // idle rate therefore lacks the slices after `rate_end`, which have no packet of the filter.
     FilterRate rate;
+    TimePoint rate_end;
   };
   struct Watch {
     TimePoint start;
     TimePoint expiry;
     std::optional<TimePoint> freeze_end;  // Absent once the ceilings learn again.
     std::array<WatchedTraffic, 2> directions;
-    Asn requester;  // The one that started it.
+    Asn requester;           // The one that started it.
+    bool is_active = false;  // It is in `active_watches_`.
   };
+  using WatchMap = std::map<TrafficFilter, Watch>;
 
   LinkTraffic make_link_traffic(Direction direction);
   Watch make_watch(const TrafficFilter& filter) const;
+  // Adds the slices between `traffic.rate_end` and `end`. `exact_start` is the watch's start.
+  void add_empty_slices(Direction direction, TimePoint exact_start, TimePoint end,
+                        WatchedTraffic& traffic) const;
+  void add_watch_slice(Direction direction, const CountedSlice& slice, Watch& watch) const;
+  // Adds the newest slice, which began at `slice_start`. Returns true if `watch` stays active.
+  bool close_watch_slice(const TrafficFilter& filter, TimePoint slice_start, Watch& watch);
+  void activate_watch(WatchMap::iterator watch);
+  // Returns true if a watch has expired or no longer freezes its ceilings.
+  bool check_watch_deadlines(TimePoint now);
   // Returns true if a watch no longer freezes its ceilings.
   bool end_freezes();
   // Returns false if no other requester has more watches than `requester` would have.
   bool evict_watch_for(Asn requester);
   Duration get_counted_time(Direction direction, TimePoint start) const;
   void add_table_slice(Direction direction, TimePoint now);
+  bool is_filter_update_due(TimePoint now) const;
   // Moves the recorders' counts to the watches, and makes the recorders count the current watches.
   void update_counted_filters();
   // `recorder_counts` has the counts of `filters` for each input.
@@ -110,8 +130,13 @@ class TrafficMonitor {
   CeilingKeeper ceilings_;
   std::shared_ptr<const PrefixIndex> protected_prefixes_;
   TimePoint slice_start_;
-  bool has_pending_watches_ = false;  // Since the last change of `counted_filters_`.
-  std::map<TrafficFilter, Watch> watches_;
+  TimePoint filter_update_time_;                     // The last change of `counted_filters_`.
+  bool has_pending_watches_ = false;                 // Since then.
+  TimePoint watch_slice_end_ = slice_start_;         // Of the newest slice that the watches have.
+  TimePoint min_watch_deadline_ = TimePoint::max();  // No expiry or end of a freeze is earlier.
+  WatchMap watches_;
+  // Those that are new, or whose next slice may change a rate.
+  std::vector<WatchMap::iterator> active_watches_;
   std::map<Asn, TokenBucket> scan_budgets_;
   std::shared_ptr<const FilterSet> counted_filters_;
 };

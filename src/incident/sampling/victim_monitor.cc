@@ -413,7 +413,12 @@ void VictimMonitor::send_requests(const std::vector<SamplingPoint>& points,
         // The last response ends the measurement, whose callback may destroy this monitor.
         const bool has_more = survey->pending_points.size() > 1;
         record_response(point, std::move(result), *survey);
-        if (has_more && !awaits_slow_probes) schedule_slow_probe_timeout(survey);
+        if (!has_more || awaits_slow_probes) return;
+        // The check visits every pending link. A response from the same probe cannot change it.
+        if (probes_.get_round_trip_allowance(point.first) !=
+            probes_.get_round_trip_allowance(survey->pending_points.begin()->first)) {
+          schedule_slow_probe_timeout(survey);
+        }
       };
   if (!awaits_slow_probes) schedule_slow_probe_timeout(survey);
   const bool is_poll = request.max_count() == 0 && !request.has_awaited_acks();

@@ -53,7 +53,7 @@ class MultiLinkProbeTest : public testing::Test {
                                                   *link.store, ProbeOptions{.link = {id}});
     link.sink = &link.service->add_recorder(kDirections);
     link.service->get_recorders().add_drain_handler([&] { link.sink->mark_drained(loop_.now()); });
-    probe.multiplexer->start_link({id});
+    probe.multiplexer->start_link({id}, *link.service);
   }
 
   // The source port is 1 + the index of the probe.
@@ -367,6 +367,47 @@ TEST_F(MultiLinkProbeTest, LinksOfOneProbeShareALookupMessage) {
   EXPECT_EQ(message_count, 1);
   EXPECT_THAT(matches["single"], testing::ElementsAre(0, 1));
   EXPECT_THAT(matches["further"], testing::ElementsAre(2, 3, 4));
+}
+
+TEST_F(MultiLinkProbeTest, LinksOfOneProbeShareTheLookupBudget) {
+  add_link(probes_[0], "further");
+  pool_.set_links({links_[1], {.id = {"further"}, .probe = Endpoint{}, .probe_names = {"first"}}});
+  loop_.run_for(2s);
+  auto request = make_request<wire::LookupRequest>(make_packets(kMaxSamplesPerQuery));
+  *request.mutable_watch()->mutable_filter() = to_wire(filter_);
+  size_t sent_byte_count = 0;
+  for (int index = 0; index < 400 && call_link(&ProbePool::request_lookup, request, "single");
+       ++index)
+    sent_byte_count += request.ByteSizeLong();
+  EXPECT_GT(sent_byte_count, LookupBudget::kMaxWindowBytes);
+  EXPECT_LE(sent_byte_count, 2 * LookupBudget::kMaxWindowBytes);
+  EXPECT_EQ(call_link(&ProbePool::request_lookup, request, "further").error().code,
+            ErrorCode::kBusy);
+}
+
+// The timeout allows for one round trip, and the calls need three.
+TEST_F(MultiLinkProbeTest, BurstOfSampleRequestsWaitsInTheManagerWithoutTimingOut) {
+  constexpr size_t kCallCount = 3 * SampleCallQueue::kMaxRunningCallCount;
+  wire::SampleRequest request;
+  *request.mutable_filter() = to_wire(filter_);
+  const TimePoint start = loop_.now();
+  ASSERT_TRUE(call_link(&ProbePool::request_samples, request, "single"));
+  const Duration timeout = loop_.now() - start + 1ms;
+  size_t sent_count = 0;
+  size_t answered_count = 0;
+  size_t max_running_count = 0;
+  network_.set_interceptor([&](const NodeId&, const NodeId&, wire::Envelope& message) {
+    sent_count += message.has_sample_request() ? 1 : 0;
+    max_running_count = std::max(max_running_count, sent_count - answered_count);
+    return true;
+  });
+  for (size_t index = 0; index < kCallCount; ++index) {
+    pool_.request_samples({"single"}, request, timeout,
+                          [&](const auto& response) { answered_count += response ? 1 : 0; });
+  }
+  loop_.run_for(1s);
+  EXPECT_EQ(answered_count, kCallCount);
+  EXPECT_LE(max_running_count, SampleCallQueue::kMaxRunningCallCount + 1);
 }
 
 }  // namespace

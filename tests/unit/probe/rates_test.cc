@@ -190,6 +190,41 @@ TEST_F(RatesTest, WatchAmongManyStartsWithTheNextSlice) {
   EXPECT_LT(report.counted_ms(), 600);
 }
 
+TEST_F(RatesTest, AmongHundredsOfWatchesAFloodsStartsAtOnceAndASilentOneWithin2Seconds) {
+  add_flow({make_spec(kVictim), 2000});
+  for (int subnet = 0; subnet < 400; ++subnet)
+    watch_rates(make_filter(fmt::format("198.18.{}.{}", 1 + subnet / 2, subnet % 2)));
+  loop_.run_for(3s);
+  watch_rates(make_filter(kVictim));
+  loop_.run_for(1500ms);
+  EXPECT_TRUE(watch_rates(make_filter(kVictim)).is_exact());
+
+  const TrafficFilter late_filter = make_filter("198.18.0.2");
+  watch_rates(late_filter);
+  loop_.run_for(2s);
+  add_flow({make_spec("198.18.0.2"), 100});
+  loop_.run_for(1500ms);
+  const wire::RateReport report = watch_rates(late_filter);
+  EXPECT_TRUE(report.is_exact());
+  EXPECT_NEAR(report.offered_pps(), 100, 5);
+}
+
+TEST_F(RatesTest, SubscriptionOfASilentWatchReportsNewTraffic) {
+  int change_count = 0;
+  network_.get_transport(manager_).set_handler(
+      wire::Envelope::kCountChange, [&](const NodeId&, wire::Envelope&) { ++change_count; });
+  wire::Envelope message = build_lookup({});
+  *message.mutable_lookup_request()->mutable_watch()->mutable_filter() =
+      to_wire(make_filter(kVictim));
+  message.mutable_lookup_request()->set_subscription_id(1);
+  send_message(message);
+  loop_.run_for(8s);
+  EXPECT_EQ(change_count, 0);
+  add_flow({make_spec(kVictim), 1000});
+  loop_.run_for(2s);
+  EXPECT_EQ(change_count, 1);
+}
+
 TEST_F(RatesTest, CountsFurtherFiltersWithPatterns) {
   PacketSpec spec = make_spec(kVictim);
   add_flow({spec, 300});

@@ -47,5 +47,24 @@ TEST_F(SourceMonitorTest, OneRequesterCannotUseAllWatchesAndTheyExpire) {
   EXPECT_FALSE(sample_source(1000).is_busy());
 }
 
+TEST_F(SourceMonitorTest, NestedSourcesCountAfterASilenceAndOutliveAnotherWatch) {
+  const auto get_pps = [&](std::string_view source) {
+    const TrafficFilter filter = make_source_filter(*parse_prefix(source), 53);
+    return call_sampler(make_sample_request(filter, 10s, kIn)).rates().offered_pps();
+  };
+  for (const char* source : {"198.18.0.1/32", "198.18.0.0/24", "198.18.1.0/24"}) get_pps(source);
+  loop_.run_for(SourceMonitor::kWatchLifetime - 10s);
+  add_requests("198.18.0.1", 53);
+  add_requests("198.18.0.2", 53);
+  loop_.run_for(2s);
+  EXPECT_NEAR(get_pps("198.18.0.0/24"), 2000, 100);
+  EXPECT_EQ(get_pps("198.18.1.0/24"), 0);
+  loop_.run_for(10s);
+  EXPECT_NEAR(get_pps("198.18.0.0/24"), 2000, 100);
+  EXPECT_EQ(get_pps("198.18.0.1/32"), 0);  // Its watch has expired.
+  loop_.run_for(2s);
+  EXPECT_NEAR(get_pps("198.18.0.1/32"), 1000, 50);
+}
+
 }  // namespace
 }  // namespace bifrost
