@@ -4,7 +4,7 @@
 
 **Cause:** `member remove-link` left a file without `dataplane.links`, which was a required setting.
 
-**Not fixed:** Making the list optional also let `config check` pass an enforcer that can limit nothing, which `EnforcerConfigTest` forbids, so that was undone.
-`remove-link` should refuse, or write an explicit empty list.
+**Fix:** `remove-link` writes `links = []`, and `add-link` removes that line. An earlier fix made the list optional. It also let `config check` pass an enforcer
+whose links were omitted by mistake, which `EnforcerConfigTest` forbids, and was undone.
 
-**Test:** The expected failure `test_enforcer_is_valid_after_the_removal_of_its_last_link`.
+**Test:** `test_enforcer_is_valid_after_the_removal_of_its_last_link`.

@@ -40,6 +40,16 @@ std::string normalize_toml_line(std::string_view line) {
   return text;
 }
 
+// Returns the first line of `text` that equals `expected` after normalization, with its line end.
+std::optional<std::string_view> find_toml_line(std::string_view text, std::string_view expected) {
+  while (!text.empty() && !expected.empty()) {
+    const std::string_view line = text.substr(0, std::min(text.find('\n'), text.size() - 1) + 1);
+    if (normalize_toml_line(line) == normalize_toml_line(expected)) return line;
+    text.remove_prefix(line.size());
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Result<> require_absent(const std::filesystem::path& path) {
@@ -47,14 +57,29 @@ Result<> require_absent(const std::filesystem::path& path) {
   return make_input_error("{} already exists and is not overwritten", path.native());
 }
 
-Result<FileChange> append_toml(const std::filesystem::path& path, std::string_view tables) {
+Result<FileChange> append_toml(const std::filesystem::path& path, std::string_view tables,
+                               std::string_view replaced_setting) {
   BIFROST_ASSIGN(std::string text, read_file(path));
+  if (const auto line = find_toml_line(text, replaced_setting))
+    text.erase(line->data() - text.data(), line->size());
   text.append("\n").append(tables);
   if (const auto parsed = parse_toml(text, path); !parsed) {
     return make_input_error("cannot append to {}; add the following by hand:\n{}",
                             parsed.error().message, tables);
   }
   return replace_content(path, std::move(text));
+}
+
+Result<> insert_toml_setting(FileChange& change, std::string_view header,
+                             std::string_view setting) {
+  std::string& text = change.content;
+  const auto line = find_toml_line(text, header);
+  if (!line) {
+    return make_input_error("{}: cannot add `{}` to {}; add it by hand", change.path.native(),
+                            setting, header);
+  }
+  text.insert(line->data() - text.data() + line->size(), fmt::format("{}\n", setting));
+  return {};
 }
 
 Result<FileChange> remove_toml_table(const std::filesystem::path& path, std::string_view name,

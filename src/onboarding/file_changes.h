@@ -27,8 +27,13 @@ using FileChanges = std::vector<FileChange>;
 
 Result<> require_absent(const std::filesystem::path& path);
 
-// Appends `tables` to a TOML file and keeps its text, comments included.
-Result<FileChange> append_toml(const std::filesystem::path& path, std::string_view tables);
+// Appends `tables` to a TOML file and keeps its text, comments included. Removes the line
+// `replaced_setting` if the file has it.
+Result<FileChange> append_toml(const std::filesystem::path& path, std::string_view tables,
+                               std::string_view replaced_setting = "");
+
+// Inserts the line `setting` after the line `header`, such as "[name]".
+Result<> insert_toml_setting(FileChange& change, std::string_view header, std::string_view setting);
 
 // Removes the table with `index` from the array `[[name]]` of a TOML file, with its subtables, and
 // keeps the other text.

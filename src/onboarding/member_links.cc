@@ -17,6 +17,8 @@ namespace {
 using std::filesystem::path;
 
 constexpr uint16_t kFirstProbePort = 7500;
+// An enforcer requires the setting, so that its links are not omitted by mistake.
+constexpr std::string_view kEmptyLinkList = "links = []";
 
 std::optional<TomlTable> find_link_table(const TomlTable& parent, const LinkId& link) {
   for (const TomlTable& table : parent.get_tables("links")) {
@@ -98,7 +100,8 @@ Result<std::string> add_link_to_enforcer(const path& directory, const LinkSetup&
       return "";
   } else if (type == "nftables" || type == "xdp") {
     if (setup.interface.empty()) return "";
-    BIFROST_ASSIGN(changes.emplace_back(), append_toml(config_file, format_enforcer_link(setup)));
+    BIFROST_ASSIGN(changes.emplace_back(),
+                   append_toml(config_file, format_enforcer_link(setup), kEmptyLinkList));
   }
   return root->get_name("name");
 }
@@ -199,6 +202,8 @@ Result<> remove_link_entry(const path& file, std::string_view parent_name, const
       changes.emplace_back(),
       remove_toml_table(file, parent_name.empty() ? "links" : fmt::format("{}.links", parent_name),
                         table - tables.begin()));
+  if (!parent_name.empty() && tables.size() == 1)
+    return insert_toml_setting(changes.back(), fmt::format("[{}]", parent_name), kEmptyLinkList);
   return remove_own_inputs(*root, *table, changes.back());
 }
 

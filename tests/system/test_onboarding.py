@@ -410,10 +410,12 @@ def test_neighbor_that_is_added_later_is_kept(workspace):
     assert "no path of neighbors" not in workspace.run("roster show")
 
 
-@pytest.mark.xfail(strict=True, reason="KnownIssue: dataplane.links is required")
 def test_enforcer_is_valid_after_the_removal_of_its_last_link(workspace):
     workspace.run("member remove-link a-b -d a")
     workspace.run("config check a/enforcer.toml")
+    workspace.run("member add-link edge -d a --kind external --interface eth7")
+    workspace.run("config check a/enforcer.toml")
+    assert 'interface = "eth7"' in (workspace.directory / "a/enforcer.toml").read_text()
 
 
 def test_link_is_added_to_xdp_enforcer(workspace):
