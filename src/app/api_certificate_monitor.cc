@@ -12,18 +12,18 @@ Result<WallTime> read_expiry_time(const HttpTlsFiles& files) {
   return get_expiry_time(certificates.front());
 }
 
-ApiCertificateMonitor::ApiCertificateMonitor(EventLoop& loop, HttpTlsFiles files)
+ApiCertificateMonitor::ApiCertificateMonitor(EventLoop& loop, std::optional<HttpTlsFiles> files)
     : loop_(loop), files_(std::move(files)) {
   read_certificate();
 }
 
 void ApiCertificateMonitor::read_certificate() {
-  const Result<WallTime> expiry_time = read_expiry_time(files_);
+  const Result<WallTime> expiry_time = files_ ? read_expiry_time(*files_) : WallTime::max();
   if (!expiry_time) return set_warning("api_certificate", expiry_time.error().message);
   expiry_time_ = *expiry_time;
   get_gauge("api_certificate_expiry_timestamp_seconds", "When the API's certificate expires.")
       .Set(to_unix_seconds(expiry_time_));
-  update_warning();
+  if (files_) update_warning(files_->certificate_file);
 }
 
 Result<> ApiCertificateMonitor::check_health() const {
@@ -31,15 +31,14 @@ Result<> ApiCertificateMonitor::check_health() const {
   return make_error(ErrorCode::kUnavailable, "the API's certificate has expired");
 }
 
-void ApiCertificateMonitor::update_warning() {
+void ApiCertificateMonitor::update_warning(const std::filesystem::path& file) {
   if (loop_.wall_now() + kApiExpiryWarningPeriod < expiry_time_) {
-    timer_ = loop_.schedule(1h, [this] { update_warning(); });
+    timer_ = loop_.schedule(1h, [this, file] { update_warning(file); });
     return clear_warning("api_certificate");
   }
   set_warning("api_certificate",
               fmt::format("the API's certificate is valid only until {}; replace {} and reload",
-                          format_unix_time(to_unix_seconds(expiry_time_)),
-                          files_.certificate_file.native()));
+                          format_unix_time(to_unix_seconds(expiry_time_)), file.native()));
 }
 
 }  // namespace bifrost

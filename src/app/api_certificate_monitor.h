@@ -15,7 +15,8 @@ Result<WallTime> read_expiry_time(const HttpTlsFiles& files);
 
 class ApiCertificateMonitor {
  public:
-  ApiCertificateMonitor(EventLoop& loop, HttpTlsFiles files);
+  // Without `files`, the expiry time is WallTime::max().
+  ApiCertificateMonitor(EventLoop& loop, std::optional<HttpTlsFiles> files);
 
   // Call whenever the API has loaded the files.
   void read_certificate();
@@ -23,10 +24,10 @@ class ApiCertificateMonitor {
   Result<> check_health() const;
 
  private:
-  void update_warning();
+  void update_warning(const std::filesystem::path& file);
 
   EventLoop& loop_;
-  const HttpTlsFiles files_;
+  const std::optional<HttpTlsFiles> files_;
   WallTime expiry_time_ = WallTime::max();
   Timer timer_;
 };

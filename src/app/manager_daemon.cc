@@ -126,8 +126,7 @@ Result<> run_manager(const std::filesystem::path& config_path) {
   audit_certificates(config.node, publications.get_audit());
   BIFROST_ASSIGN(const auto api,
                  ApiServer::start(config.api, loop, manager, roster, roster_loader->get_signer()));
-  std::optional<ApiCertificateMonitor> api_certificate;
-  if (config.api.tls) api_certificate.emplace(loop, *config.api.tls);
+  ApiCertificateMonitor api_certificate(loop, config.api.tls);
   LeaseSampler lease_sampler(manager);
   BIFROST_TRY(manager.start());
   SettingsAuditor settings_auditor(config.node, manager.get_log());
@@ -158,7 +157,7 @@ Result<> run_manager(const std::filesystem::path& config_path) {
     if (const auto& error = manager.get_registers().get_write_error())
       return tl::unexpected(*error);
     BIFROST_TRY(roster_loader->check_signing_key());
-    if (api_certificate) BIFROST_TRY(api_certificate->check_health());
+    BIFROST_TRY(api_certificate.check_health());
     return check_history(manager.get_log());
   });
   runtime->add_reload_handler([&] {
@@ -170,7 +169,7 @@ Result<> run_manager(const std::filesystem::path& config_path) {
     BIFROST_TRY(open_flow_ports(reloaded));
     BIFROST_TRY(api->reload(reloaded.api));
     // Nothing fails from here on.
-    if (api_certificate) api_certificate->read_certificate();
+    api_certificate.read_certificate();
     if (flows) flows->get_collector().set_config(reloaded.flows);
     apply_settings(reloaded, manager);
     settings_auditor.record_reload(reloaded.node);
