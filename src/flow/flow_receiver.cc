@@ -244,16 +244,18 @@ void FlowReceiver::check_links() {
   for (Exporter& exporter : exporters_ | std::views::values) {
     for (auto& [link, coverage] : exporter.links) {
       coverage.update_sessions(exporter.sessions, clock_.now());
-      if (!coverage.find_start_time() && is_live(exporter)) links.push_back(link);
+      if ((!coverage.find_start_time() || coverage.has_silent_session()) && is_live(exporter))
+        links.push_back(link);
     }
   }
   if (std::exchange(uncovered_links_, links) == links) return;
   if (links.empty()) return clear_warning("flow_uncovered");
-  set_warning("flow_uncovered",
-              fmt::format("a flow exporter sends nothing usable for link {}, so its rates are "
-                          "unknown; its process or line card has stopped, or its records are of "
-                          "egress, or lack a sampling rate, a packet count or addresses",
-                          fmt::join(links, ", ")));
+  set_warning(
+      "flow_uncovered",
+      fmt::format("a flow exporter sends nothing usable for link {}, or for a part of it, so its "
+                  "rates are unknown or too low; a process or line card has stopped, or the "
+                  "records are of egress, or lack a sampling rate, a packet count or addresses",
+                  fmt::join(links, ", ")));
 }
 
 void FlowReceiver::check_exporters() {
@@ -285,10 +287,14 @@ std::optional<CoveredInterval> FlowReceiver::find_covered_interval(const LinkId&
   if (!link_start) return std::nullopt;
   const TimePoint now = clock_.now();
   const TimePoint start = std::max(*link_start, exporter.live_start);
+  // The other sessions can show a flood, but never a whole retention window without one.
+  const TimePoint settled_time =
+      std::max(start + exporter.max_flow_duration,
+               coverage.has_silent_session() ? now - kEvidenceWindow : start);
   return CoveredInterval{start,
                          std::clamp(coverage.find_covered_time(exporter.sessions).value_or(now),
                                     std::max(start, now - kSilenceTimeout), now),
-                         start + exporter.max_flow_duration};
+                         settled_time};
 }
 
 std::optional<CoveredInterval> FlowReceiver::find_covered_interval() const {

@@ -7,6 +7,9 @@
 namespace bifrost {
 namespace {
 
+// After this, a silent session is taken for removed if another one reports its link.
+constexpr Duration kSessionRemovalDelay = 10min;
+
 // A restarted exporting process has a new source port.
 bool has_successor(const ExportSessions& sessions, const ExportSessions::value_type& session) {
   return std::ranges::any_of(sessions, [&](const ExportSessions::value_type& other) {
@@ -44,14 +47,18 @@ void LinkCoverage::update_sessions(const ExportSessions& sessions, TimePoint now
   const auto may_be_live = [&](const SessionKey& key) {
     return sessions.at(key).activity.may_be_live(now);
   };
+  std::erase_if(sessions_, [&](const SessionKey& key) { return !sessions.contains(key); });
+  const bool has_live_session = std::ranges::any_of(sessions_, may_be_live);
   std::erase_if(sessions_, [&](const SessionKey& key) {
-    const auto session = sessions.find(key);
-    return session == sessions.end() || (!may_be_live(key) && has_successor(sessions, *session));
+    const auto& session = *sessions.find(key);
+    return !may_be_live(key) &&
+           (has_successor(sessions, session) ||
+            (has_live_session && session.second.receipt_time < now - kSessionRemovalDelay));
   });
+  has_silent_session_ = !std::ranges::all_of(sessions_, may_be_live);
   const bool has_only_rejections =
       rejected_count_ >= kMinRateSampleCount && accept_time_ < now - kRetentionWindow;
-  const bool is_covered =
-      !has_only_rejections && (sessions_.empty() || std::ranges::any_of(sessions_, may_be_live));
+  const bool is_covered = !has_only_rejections && (sessions_.empty() || has_live_session);
   if (!std::exchange(is_covered_, is_covered)) start_time_ = now;
 }
 

@@ -33,6 +33,8 @@ class LinkCoverage {
   std::optional<TimePoint> find_start_time() const {
     return is_covered_ ? std::optional(start_time_) : std::nullopt;
   }
+  // True if a session of the link has fallen silent, as one of a LAG's line cards may.
+  bool has_silent_session() const { return has_silent_session_; }
   // The latest of its sessions. Absent if none has reported it.
   std::optional<TimePoint> find_covered_time(const ExportSessions& sessions) const;
 
@@ -46,6 +48,7 @@ class LinkCoverage {
   TimePoint accept_time_ = TimePoint::min();
   uint64_t rejected_count_ = 0;  // Since `accept_time_`.
   bool is_covered_ = true;
+  bool has_silent_session_ = false;
   TimePoint start_time_;
 };
 

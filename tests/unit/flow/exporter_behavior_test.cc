@@ -337,6 +337,20 @@ TEST_F(ExporterBehaviorTest, LinkOfAStoppedSubAgentIsUnknown) {
   EXPECT_LT(find_rates("a")->counted_ms(), 3500);
 }
 
+TEST_F(ExporterBehaviorTest, LagWithAStoppedSubAgentHasNoCompleteCount) {
+  const auto send_from_second = [&] { send_datagram(encode_headers(1, 2)); };
+  run_export(1s, [&] { send_datagram(encode_headers(1, 1)); });
+  run_export(70s, send_from_second);
+  EXPECT_NEAR(get_pps(), 1000, 100);
+  EXPECT_LT(1ms * find_rates()->counted_ms(), kRetentionWindow);
+  EXPECT_THAT(list_recent_warnings(), testing::Contains(testing::HasSubstr("for link a")));
+  for (int second = 0; second < 600; second += 5) {
+    loop_.run_for(5s);
+    send_from_second();
+  }
+  EXPECT_EQ(1ms * find_rates()->counted_ms(), kRetentionWindow);
+}
+
 TEST_F(ExporterBehaviorTest, IdleLinkStaysKnownAfterARestartOnAnotherPort) {
   run_export(1s, [&] { send_datagram(encode_headers(1)); });
   ++source_port_;
