@@ -61,6 +61,7 @@ at its time; [docs/](../docs/architecture.md) describes the present. A supersede
 - [rerouting](rerouting.md): Routes around a lost site.
 - [overload](overload.md): Hedging when CPU time is short.
 - [admission](admission.md): Fair admission and goodput under overload.
+- [overload-goodput](overload-goodput.md): What filled an overloaded hub, and how a burst of alerts drains.
 - [pruning](pruning.md): Skipping probes by their summaries.
 - [survey](survey.md): Asking before sending samples, without signatures.
 - [incident-cost](incident-cost.md): Where the managers' CPU time goes; heartbeats and slow start.

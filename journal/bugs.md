@@ -39,6 +39,9 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 - [A gap on many links made a member's whole answer invalid](bug-gap-on-many-links.md)
 - [A LAG's missing probe counted as a random loss, or as zero](bug-lag-probe-outage.md)
 - [A LAG's missing probe got the victim's own downloads limited](bug-lag-outage-limits-downloads.md)
+- [The counts of limited floods kept new floods unlimited](bug-counts-starve-first-rounds.md)
+- [Refused rounds were repeated without a backoff, and then lost their priority](bug-refused-rounds-repeat-without-backoff.md)
+- [Traces delayed an incident at a slow hub](bug-traces-delay-incident-at-slow-hub.md)
 - [An ended flood was never named if its round got `busy`](bug-busy-round-is-never-repeated.md)
 - [A busy manager answered "not seen" for a capture with a wrong clock](bug-busy-time-check-gives-not-seen.md)
 - [Clients behind a queue of seconds were named and limited](bug-queued-acks-look-like-a-flood.md)
@@ -208,6 +211,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 ## Leases and enforcers
 
 - [A blackholed victim's clients keep a plain SYN rule](bug-blackholed-victim-keeps-rule.md)
+- [Under overload, a rule can outlast its close](bug-overload-leaves-rule-after-close.md)
 - [Ordinary clients ended the limit of an ACK flood](bug-connected-clients-end-limit.md)
 - [The default lowest rate exceeds the promised margin](bug-default-min-rate.md)
 - [A lease that a driver discovered stayed for another 65 s](bug-discovered-lease-lingers.md)

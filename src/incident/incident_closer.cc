@@ -18,17 +18,21 @@ constexpr Duration kRefusedClosePause = 4s;
 }  // namespace
 
 void IncidentCloser::withdraw_leases(const std::string& incident_id, bool is_merged,
-                                     const std::optional<TimedFilter>& operator_close) {
-  enqueue_withdrawal(is_merged ? background_queue_ : primary_queue_,
+                                     const std::optional<TimedFilter>& operator_close,
+                                     bool is_duplicate) {
+  const bool has_refusals = refused_queue_.resume_time > loop_.now();
+  Queue& usual_queue = is_merged ? background_queue_ : primary_queue_;
+  enqueue_withdrawal(is_duplicate && has_refusals ? refused_queue_ : usual_queue,
                      {.incident_id = incident_id, .operator_close = operator_close});
 }
 
 void IncidentCloser::withdraw_member_leases(const std::string& incident_id, Asn asn,
-                                            std::vector<std::string> lease_ids) {
+                                            std::vector<std::string> lease_ids, bool is_duplicate) {
   enqueue_withdrawal(member_queues_[asn], {.incident_id = incident_id,
                                            .targets = {asn},
                                            .lease_ids = std::move(lease_ids),
-                                           .is_for_holder = true});
+                                           .is_for_holder = true,
+                                           .is_duplicate = is_duplicate});
 }
 
 void IncidentCloser::enqueue_withdrawal(Queue& queue, Withdrawal withdrawal) {
@@ -67,7 +71,7 @@ void IncidentCloser::send_order(Queue& queue, const Withdrawal& withdrawal) {
     request.mutable_order()->set_nonce(withdrawal.nonce);
   }
   // An overloaded relay prefers an order with a target.
-  if (withdrawal.is_for_holder)
+  if (withdrawal.has_precedence())
     request.mutable_order()->set_target_asn(withdrawal.targets.front().value);
   for (const std::string& id : withdrawal.lease_ids) {
     if (!lacks_nonce) request.mutable_order()->add_withdrawn_lease_ids(id);
@@ -96,7 +100,7 @@ void IncidentCloser::send_order(Queue& queue, const Withdrawal& withdrawal) {
     Withdrawal refused = *retry;
     refused.targets.clear();
     for (const MemberFailure& failure : failures) {
-      const bool is_overloaded = shows_overload(failure) && !retry->is_for_holder;
+      const bool is_overloaded = shows_overload(failure) && !retry->has_precedence();
       (is_overloaded ? refused : *retry).targets.push_back(failure.asn);
     }
     if (!refused.targets.empty()) {
@@ -106,7 +110,9 @@ void IncidentCloser::send_order(Queue& queue, const Withdrawal& withdrawal) {
     if (lacks_nonce && !retry->nonce.empty() && !retry->targets.empty()) {
       queue.withdrawals.emplace(loop_.now(), std::move(*retry));
     } else if (!retry->targets.empty()) {
-      schedule_retry(retry->is_for_holder ? queue : background_queue_, std::move(*retry));
+      Queue& retry_queue =
+          retry->is_for_holder ? member_queues_[retry->targets.front()] : background_queue_;
+      schedule_retry(retry_queue, std::move(*retry));
     }
     send_due_orders(queue);
   };

@@ -23,13 +23,14 @@ class IncidentCloser {
 
   // Orders every member to close `incident_id`. The ids of merged records wait in another queue,
   // so that a large incident delays no other one.
+  // `is_duplicate`: another replica sends the same close, so this one yields to an overload.
   void withdraw_leases(const std::string& incident_id, bool is_merged,
-                       const std::optional<TimedFilter>& operator_close);
+                       const std::optional<TimedFilter>& operator_close, bool is_duplicate);
   // Orders only `asn`, which has reported a lease of `incident_id`. Each member has its own queue,
   // so that the ids which one reports, and its silence, delay no order to another.
   // With `lease_ids`, it withdraws only those and leaves `incident_id` open.
   void withdraw_member_leases(const std::string& incident_id, Asn asn,
-                              std::vector<std::string> lease_ids);
+                              std::vector<std::string> lease_ids, bool is_duplicate);
 
  private:
   struct Withdrawal {
@@ -41,6 +42,10 @@ class IncidentCloser {
     std::vector<std::string> lease_ids;
     std::string nonce;           // For `lease_ids`, from the member's latest answer.
     bool is_for_holder = false;  // From withdraw_member_leases().
+    bool is_duplicate = false;
+
+    // Over other requests at an overloaded relay.
+    bool has_precedence() const { return is_for_holder && !is_duplicate; }
   };
 
   // Sends its orders in the order of their due times, a few at a time.

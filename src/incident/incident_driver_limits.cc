@@ -9,6 +9,7 @@
 #include "incident/planning/gate_load.h"
 #include "incident/planning/limit_overlaps.h"
 #include "incident/planning/observations.h"
+#include "trace/member_outcome.h"
 
 namespace bifrost {
 namespace {
@@ -128,6 +129,8 @@ void IncidentDriver::record_reports(const RoundOutcome& outcome) {
     if (member.failure && member.failure->reason == wire::FAILURE_REASON_REFUSED) {
       lease_controller_.record_query_refusal(member.asn);
     }
+    if (member.failure && shows_overload(*member.failure))
+      lease_controller_.record_overload(member.asn);
   }
   counts_.record_outcome(outcome);
   subscriptions_.record_outcome(outcome);

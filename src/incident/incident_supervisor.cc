@@ -208,7 +208,12 @@ void IncidentSupervisor::withdraw_limits(const IncidentRecord& closed_record,
       std::ranges::none_of(catalog_.get_open_records(), is_covered)) {
     operator_close = {primary->filter, *operator_close_time};
   }
-  closer_.withdraw_leases(id, false, operator_close);
+  const auto is_driven_here = [&](const std::string& closed_id) {
+    return replicas_.contains(closed_id) && get_replica(closed_id).get_driver() != nullptr;
+  };
+  const bool is_standby = !operator_close_time && !is_driven_here(id) &&
+                          std::ranges::none_of(merged_ids, is_driven_here);
+  closer_.withdraw_leases(id, false, operator_close, is_standby);
   std::map<std::pair<Asn, std::string>, std::vector<std::string>> holders;
   const auto stop_replica = [&](const std::string& closed_id) {
     if (!replicas_.contains(closed_id)) return;
@@ -231,10 +236,10 @@ void IncidentSupervisor::withdraw_limits(const IncidentRecord& closed_record,
   stop_replica(id);
   for (const std::string& merged_id : merged_ids) {
     stop_replica(merged_id);
-    closer_.withdraw_leases(merged_id, true, std::nullopt);
+    closer_.withdraw_leases(merged_id, true, std::nullopt, is_standby);
   }
   for (auto& [holder, lease_ids] : holders) {
-    closer_.withdraw_member_leases(holder.second, holder.first, std::move(lease_ids));
+    closer_.withdraw_member_leases(holder.second, holder.first, std::move(lease_ids), is_standby);
   }
 }
 

@@ -18,6 +18,9 @@ constexpr size_t kMaxSmallRequestBytes = 10'000;
 // A manager may freeze after its first reply, while limits still depend on it. Its pings are
 // therefore repeated for this many round trips, each plus kPingDelay.
 constexpr int kRepeatedPingCount = 8;
+// A hub has many neighbors, so each of them sees its refusals only every few seconds. If they tried
+// each replica with each request, refusing would take most of the hub's time.
+constexpr Duration kOverloadMemory = 8s;
 
 // A periodic count report or a renewal. It has seconds to spare, and is most of a steady load.
 bool is_routine_order(const VerifiedRequest& request) {
@@ -356,9 +359,14 @@ void DelegationTask::fail_branch(uint64_t delegation_id, const MemberFailure& ca
 }
 
 void DelegationTask::exclude_overloaded_replicas(Asn neighbor, std::set<NodeId>& excluded) const {
+  // An order for one member has precedence, so a refusal of other requests predicts little.
+  const wire::Order& order = request_.request->order();
+  const Duration max_age = order.target_asn() != 0 && order.count_report().empty()
+                               ? kOverloadRetryDelay
+                               : kOverloadMemory;
   for (const ManagerAddress& manager : graph_->get_roster().find_member(neighbor)->managers) {
     const NodeId replica{neighbor, Role::kManager, manager.name};
-    if (context_.neighbors.is_overloaded(replica)) excluded.insert(replica);
+    if (context_.neighbors.is_overloaded(replica, max_age)) excluded.insert(replica);
   }
 }
 

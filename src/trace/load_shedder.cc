@@ -11,8 +11,11 @@ namespace {
 
 // A query and its answers wait at about this many managers.
 constexpr int kQueueCountPerQuery = 8;
-// Upkeep concerns incidents that were admitted, so it is refused only once it would be too late.
+// Orders and counts concern incidents that were admitted, so they are refused only once they would
+// be too late.
 constexpr int kQueueCountPerUpkeep = 2;
+// A backlog may consist of a class of requests for this long after one of them has arrived.
+constexpr Duration kClassActivityInterval = 3s;
 // A manager that its own incidents keep busy still spends this part of its time on the queue.
 constexpr int kReservedTimeDivisor = 8;
 constexpr Duration kMaxReservedTime = 100ms;
@@ -24,9 +27,9 @@ constexpr Duration kRankLifetime = 16s;
 constexpr Duration kOriginCountInterval = 2s;
 constexpr size_t kMinDominantCount = 16;
 
-// In order of precedence. The members that are known to hold leases get closes of their own, which
-// are upkeep, like new limits, count reports and queries for counts.
-enum class RequestClass { kUpkeep, kFirstRound, kSurvey, kLaterRound, kBroadcastClose, kTrace };
+bool is_upkeep(RequestClass request_class) {
+  return request_class == RequestClass::kOrder || request_class == RequestClass::kCounts;
+}
 
 // Absent for a renewal.
 std::optional<RequestClass> classify_request(const wire::Request& request) {
@@ -36,9 +39,11 @@ std::optional<RequestClass> classify_request(const wire::Request& request) {
     return std::nullopt;
   }
   if (order.close_incident() && order.target_asn() == 0) return RequestClass::kBroadcastClose;
+  if (request.has_order())
+    return order.count_report().empty() ? RequestClass::kOrder : RequestClass::kCounts;
   const wire::Query& query = request.query();
   if (query.samples_all_links() || !query.sampled_links().empty()) return RequestClass::kLaterRound;
-  if (query.samples().ages_ms().empty()) return RequestClass::kUpkeep;
+  if (query.samples().ages_ms().empty()) return RequestClass::kCounts;
   const wire::Priority priority = get_effective_priority(request);
   if (priority == wire::PRIORITY_TRACE) return RequestClass::kTrace;
   if (priority == wire::PRIORITY_LATER_ROUND) return RequestClass::kLaterRound;
@@ -72,13 +77,21 @@ bool LoadShedder::defer_delegation(const NodeId& sender, wire::Delegation& deleg
   const TimePoint now = loop_.now();
   const TimePoint wait_start = now - std::max<Duration>(wait, 0s);
   const Duration timeout = std::min(deadline, now + kMaxRequestTimeout) - wait_start;
-  const int queue_count =
-      request_class == RequestClass::kUpkeep ? kQueueCountPerUpkeep : kQueueCountPerQuery;
+  const Duration max_wait =
+      std::max(kMaxPromptWait,
+               timeout / (is_upkeep(*request_class) ? kQueueCountPerUpkeep : kQueueCountPerQuery));
+  // The sockets have no priorities, so a wait in them may be the fault of less important requests.
+  const TimePoint expiry_time =
+      has_recent_lower_class(*request_class)
+          ? std::min(now + max_wait, wait_start + timeout / kQueueCountPerUpkeep)
+          : wait_start + max_wait;
+  arrival_times_[*request_class] = now;
   // A repeated number takes 1 byte on the wire, and 4 in memory.
   const size_t byte_count = kDeferredEntryBytes + 4 * delegation.ByteSizeLong() -
                             3 * delegation.request().payload().size();
   Entry entry{{sender, std::move(delegation), wait_start, deadline},
-              wait_start + std::max(kMaxPromptWait, timeout / queue_count),
+              *request_class,
+              expiry_time,
               byte_count};
   if (entry.expiry_time < now) {
     callbacks_.on_refused(entry);
@@ -95,6 +108,12 @@ bool LoadShedder::defer_delegation(const NodeId& sender, wire::Delegation& deleg
     callbacks_.on_refused(extract_entry(std::prev(queue_.end())));
   schedule_admission();
   return true;
+}
+
+bool LoadShedder::has_recent_lower_class(RequestClass request_class) const {
+  return std::any_of(
+      arrival_times_.upper_bound(request_class), arrival_times_.end(),
+      [&](const auto& element) { return element.second > loop_.now() - kClassActivityInterval; });
 }
 
 LoadShedder::Entry LoadShedder::extract_entry(Queue::iterator position) {
@@ -118,11 +137,16 @@ void LoadShedder::admit_next() {
     Entry entry = extract_entry(queue_.begin());
     callbacks_.on_admitted(entry);
   };
-  reserved_time_ +=
-      std::min((loop_.now() - admission_time_) / kReservedTimeDivisor, kMaxReservedTime);
+  reserved_time_ = std::min(reserved_time_ + (loop_.now() - admission_time_) / kReservedTimeDivisor,
+                            kMaxReservedTime);
   const bool is_caught_up = !std::exchange(has_socket_backlog_, false);
-  if (reserved_time_ <= 0s && is_caught_up && !queue_.empty()) admit_first();
-  while (reserved_time_ > 0s && !queue_.empty()) {
+  // A trace gets no reserved time, because the sockets may hold an incident's messages.
+  const auto has_reserved_time = [this] {
+    return reserved_time_ > 0s && !queue_.empty() &&
+           queue_.begin()->second.request_class != RequestClass::kTrace;
+  };
+  if (is_caught_up && !queue_.empty() && !has_reserved_time()) admit_first();
+  while (has_reserved_time()) {
     const TimePoint start_time = loop_.now();
     admit_first();
     reserved_time_ -= std::min(loop_.now() - start_time, kMaxReservedTime);
@@ -154,8 +178,10 @@ bool LoadShedder::is_dominant(Asn origin) const {
 }
 
 void LoadShedder::record_request(const wire::Request& request, Asn origin) {
-  if (classify_request(request) <= RequestClass::kUpkeep) return;
-  const TimePoint now = loop_.now();
+  const std::optional<RequestClass> request_class = classify_request(request);
+  if (!request_class) return;
+  const TimePoint now = arrival_times_[*request_class] = loop_.now();
+  if (is_upkeep(*request_class)) return;
   if (now - count_start_ > kOriginCountInterval) {
     count_start_ = now;
     origin_counts_.clear();

@@ -19,6 +19,19 @@
 
 namespace bifrost {
 
+// In order of precedence. Counts grow with the limits in force and can alone fill a manager. No
+// renewal or order depends on them, so they follow the requests that place limits. The members that
+// are known to hold leases get closes of their own, which are orders.
+enum class RequestClass {
+  kOrder,
+  kFirstRound,
+  kSurvey,
+  kCounts,  // Count reports, and queries without samples.
+  kLaterRound,
+  kBroadcastClose,
+  kTrace,
+};
+
 class LoadShedder {
  public:
   // A message that has waited longer shows a backlog.
@@ -56,12 +69,14 @@ class LoadShedder {
 
  private:
   struct Entry : QueuedDelegation {
+    RequestClass request_class;
     TimePoint expiry_time;
     size_t byte_count = 0;
   };
   using Queue = std::multimap<double, Entry>;  // The lowest key is admitted first.
 
   bool is_dominant(Asn origin) const;
+  bool has_recent_lower_class(RequestClass request_class) const;
   Entry extract_entry(Queue::iterator position);
   void schedule_admission();
   void admit_next();
@@ -71,7 +86,8 @@ class LoadShedder {
   Callbacks callbacks_;
   Queue queue_;
   size_t queued_byte_count_ = 0;
-  bool has_socket_backlog_ = false;  // Since the previous admit_next().
+  std::map<RequestClass, TimePoint> arrival_times_;  // Of each class's latest request.
+  bool has_socket_backlog_ = false;                  // Since the previous admit_next().
   bool is_admission_scheduled_ = false;
   TimePoint check_time_;
   TimePoint admission_time_;  // When the previous admit_next() ended.

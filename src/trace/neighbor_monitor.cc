@@ -170,9 +170,9 @@ std::optional<NodeId> NeighborMonitor::choose_replica(const Member& member, uint
     if (excluded.contains(replica) || is_down(replica, max_silence)) continue;
     const PeerStatus status = *transport_.get_peer_status(replica);
     // During an upgrade, the member's answers must not alternate between two releases.
-    const std::array defects = {!is_prompt(replica), !status.is_responsive, is_overloaded(replica),
-                                is_newly_connected(replica),
-                                status.protocol_revision < kProtocolRevision};
+    const std::array defects = {
+        !is_prompt(replica), !status.is_responsive, is_overloaded(replica, kOverloadRetryDelay),
+        is_newly_connected(replica), status.protocol_revision < kProtocolRevision};
     if (defects == std::array<bool, 5>{}) return replica;
     if (best_replica && defects >= best_defects) continue;
     best_replica = std::move(replica);
@@ -181,9 +181,9 @@ std::optional<NodeId> NeighborMonitor::choose_replica(const Member& member, uint
   return best_replica;
 }
 
-bool NeighborMonitor::is_overloaded(const NodeId& peer) const {
+bool NeighborMonitor::is_overloaded(const NodeId& peer, Duration max_age) const {
   const auto entry = peers_.find(peer);
-  return entry != peers_.end() && entry->second.overload_time > clock_.now() - kOverloadRetryDelay;
+  return entry != peers_.end() && entry->second.overload_time > clock_.now() - max_age;
 }
 
 bool NeighborMonitor::is_newly_connected(const NodeId& peer) const {

@@ -42,7 +42,7 @@ class NeighborMonitor {
   void record_reply(const NodeId& peer);
   // `peer` has refused a delegation for lack of CPU time.
   void record_overload(const NodeId& peer) { peers_[peer].overload_time = clock_.now(); }
-  bool is_overloaded(const NodeId& peer) const;
+  bool is_overloaded(const NodeId& peer, Duration max_age) const;
   void remove_peer(const NodeId& peer) { peers_.erase(peer); }
 
   // Pings every manager of `member`, so that one timeout shows whether any of them can take over.

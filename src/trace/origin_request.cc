@@ -36,11 +36,13 @@ OriginRequest::OriginRequest(DelegationContext& context, const Signer& signer,
       on_answer_(std::move(on_answer)),
       on_done_(std::move(on_done)),
       on_no_route_(options.on_no_route),
+      on_overload_(options.on_overload),
       pending_(options.targets.begin(), options.targets.end()),
       router_(context, request_, std::move(message),
               {.on_answer = [this](wire::Signed& answer) { return add_answer(answer); },
                .on_failure = [this](MemberFailure failure) { add_failure(std::move(failure)); },
                .on_no_route = options.on_no_route,
+               .on_overload = options.on_overload,
                .on_answer_batch = std::bind_front(&OriginRequest::verify_signatures, this)}) {
   if (request_.request->query().forwards_on_match()) pending_ = {request_.origin};
   if (!is_broadcast_) return;
@@ -68,7 +70,7 @@ void OriginRequest::start() {
       remote_targets.push_back(asn);
     }
   }
-  router_.start(remote_targets, overdue_delay_);
+  if (timeout > 0s) router_.start(remote_targets, overdue_delay_);
 }
 
 void OriginRequest::add_local_outcome(MemberOutcome outcome) {
@@ -87,6 +89,7 @@ void OriginRequest::add_forwarded_outcome(MemberOutcome outcome) {
   if (answered_.contains(asn) || failures_.contains(asn)) return;
   if (outcome && add_answer(*outcome))
     return context_.record_response_time(request_, asn, send_time_);
+  if (!outcome && shows_overload(outcome.error()) && on_overload_) on_overload_(asn);
   if (on_no_route_) on_no_route_(asn);
 }
 

@@ -49,6 +49,7 @@ class OriginRequest {
   Requester::AnswerHandler on_answer_;
   Requester::CompletionHandler on_done_;
   std::function<void(Asn asn)> on_no_route_;
+  std::function<void(Asn asn)> on_overload_;
   std::set<Asn> pending_;
   std::set<Asn> answered_;  // Only with `forwards_on_match`.
   std::map<Asn, MemberFailure> failures_;

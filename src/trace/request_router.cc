@@ -139,6 +139,7 @@ void RequestRouter::handle_failure(size_t task_index, MemberFailure failure) {
   Target& target = targets_.at(failure.asn);
   std::ranges::find(target.attempts, task_index, &Attempt::task_index)->is_in_flight = false;
   --in_flight_count_;
+  if (shows_overload(failure) && callbacks_.on_overload) callbacks_.on_overload(failure.asn);
   // A second path is overloaded too, so the first report was no relay's invention.
   if (shows_overload(failure) && shows_overload(target.failure)) {
     context_.path_budget.remove_all_tokens();

@@ -25,6 +25,7 @@ class RequestRouter {
     // Runs once no attempt is in flight, because until then any answer may reveal another route.
     std::function<void(MemberFailure failure)> on_failure;
     std::function<void(Asn asn)> on_no_route;  // See RequestOptions.
+    std::function<void(Asn asn)> on_overload;  // See RequestOptions.
     // See DelegationTask::Callbacks.
     std::function<void(std::span<const wire::Signed* const> answers)> on_answer_batch;
   };

@@ -26,6 +26,9 @@ struct RequestOptions {
   // or enters a member that is probably down. The member may still answer, and the call may repeat.
   std::function<void(Asn asn)> on_no_route;
   std::vector<Asn> excluded_members;  // Are no targets, although `targets` is empty.
+  // Optional. Reports at once that a manager on the way to a member has refused the request for
+  // lack of CPU time. The member may still answer on another route, and the call may repeat.
+  std::function<void(Asn asn)> on_overload;
 };
 
 // A member without a usable answer.

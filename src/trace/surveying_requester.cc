@@ -105,14 +105,17 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
     wire::Request request = request_;
     request.mutable_query()->set_forwards_on_match(true);
     const auto self = shared_from_this();
-    requester_.send_request(
-        std::move(request),
-        {{}, options_.reference, options_.timeout, [self](Asn) { self->end_forwarding(); }},
-        std::bind_front(&SurveyedQuery::handle_forwarded_answer, self),
-        [self](const std::vector<MemberFailure>& failures) {
-          self->has_reached_entries_ = failures.empty() && !self->may_miss_members_;
-          self->end_forwarding();
-        });
+    requester_.send_request(std::move(request),
+                            {.reference = options_.reference,
+                             .timeout = options_.timeout,
+                             .on_no_route = [self](Asn) { self->end_forwarding(); },
+                             .on_overload = make_overload_handler()},
+                            std::bind_front(&SurveyedQuery::handle_forwarded_answer, self),
+                            [self](const std::vector<MemberFailure>& failures) {
+                              self->has_reached_entries_ =
+                                  failures.empty() && !self->may_miss_members_;
+                              self->end_forwarding();
+                            });
     schedule_survey();
   }
 
@@ -133,6 +136,14 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
  private:
   Duration get_remaining_time() const {
     return std::max<Duration>(start_time_ + options_.timeout - loop_.now(), 0s);
+  }
+
+  // The forwarded query may outlast the completion, and repeat a member that has answered a survey.
+  std::function<void(Asn)> make_overload_handler() {
+    return [self = shared_from_this()](Asn asn) {
+      if (!self->is_complete_ && !self->answered_.contains(asn) && self->options_.on_overload)
+        self->options_.on_overload(asn);
+    };
   }
 
   std::vector<Asn> list_unsurveyed_members() {
@@ -242,7 +253,7 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
     requester_.send_request(
         std::move(request),
         {std::move(targets), options_.reference, get_remaining_time(), options_.on_no_route,
-         is_survey ? surveyed_members_ : std::vector<Asn>()},
+         is_survey ? surveyed_members_ : std::vector<Asn>(), make_overload_handler()},
         std::move(on_answer),
         std::bind_front(&SurveyedQuery::handle_completion, shared_from_this(), is_survey));
   }

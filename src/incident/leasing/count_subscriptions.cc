@@ -1,6 +1,7 @@
 #include "incident/leasing/count_subscriptions.h"
 
 #include "trace/count_subscription.h"
+#include "trace/member_outcome.h"
 
 namespace bifrost {
 namespace {
@@ -11,6 +12,9 @@ constexpr Duration kPeriodicCollectionTime = 300ms;
 constexpr Duration kChangeCollectionDelay = 20ms;
 // Reports that are counted within this time share an outcome, which has the earliest time.
 constexpr Duration kMaxOutcomeSpan = 500ms;
+// The delay of a poll doubles between these with each query that an overloaded manager refuses.
+constexpr Duration kMinPollBackoff = 4s;
+constexpr Duration kMaxPollBackoff = 16s;
 
 }  // namespace
 
@@ -38,9 +42,10 @@ void CountSubscriptions::update_scope(const std::set<Asn>& members,
 
 TimePoint CountSubscriptions::get_poll_time(Asn asn) const {
   const auto subscription = subscriptions_.find(asn);
-  if (subscription == subscriptions_.end() || !subscription->second.arrival_time)
-    return TimePoint::min();
-  return *subscription->second.arrival_time + kCountReportInterval + kMaxReportDelay;
+  if (subscription != subscriptions_.end() && subscription->second.arrival_time)
+    return *subscription->second.arrival_time + kCountReportInterval + kMaxReportDelay;
+  const auto backoff = poll_backoffs_.find(asn);
+  return backoff == poll_backoffs_.end() ? TimePoint::min() : backoff->second.end_time;
 }
 
 void CountSubscriptions::subscribe_members(RoundRequest& request) {
@@ -59,7 +64,15 @@ void CountSubscriptions::subscribe_members(RoundRequest& request) {
 }
 
 void CountSubscriptions::record_outcome(const RoundOutcome& outcome) {
+  for (const UnreachedMember& member : outcome.unreached) {
+    // A round has samples, and its refusal does not show that a poll would be refused.
+    if (outcome.has_headers || !member.failure || !shows_overload(*member.failure)) continue;
+    PollBackoff& backoff = poll_backoffs_[member.asn];
+    backoff.delay = std::clamp(2 * backoff.delay, kMinPollBackoff, kMaxPollBackoff);
+    backoff.end_time = loop_.now() + backoff.delay;
+  }
   for (const auto& [asn, report] : outcome.reports) {
+    if (!outcome.has_headers) poll_backoffs_.erase(asn);
     const auto entry = subscriptions_.find(asn);
     if (entry == subscriptions_.end()) continue;
     Subscription& subscription = entry->second;

@@ -48,6 +48,11 @@ class CountSubscriptions {
     std::optional<wire::CountReport::Entry> undelivered_entry;
   };
 
+  struct PollBackoff {
+    Duration delay{};
+    TimePoint end_time;
+  };
+
   void end_subscription(Asn asn);
   void deliver_entries();
 
@@ -59,6 +64,7 @@ class CountSubscriptions {
   std::shared_ptr<const std::vector<TrafficFilter>> filters_;
   uint64_t roster_version_ = 0;
   std::map<Asn, Subscription> subscriptions_;
+  std::map<Asn, PollBackoff> poll_backoffs_;
   TimePoint delivery_time_ = TimePoint::max();
   bool has_change_ = false;  // Among the undelivered entries.
   CallbackGuard guard_;

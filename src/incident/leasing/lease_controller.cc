@@ -68,6 +68,10 @@ void LeaseController::MemberState::store_nonce(const std::string& value, TimePoi
   nonce_arrival_time = arrival_time;
 }
 
+bool LeaseController::MemberState::has_valid_nonce(TimePoint time) const {
+  return std::max(nonce_time, order_nonce_time) >= time - kMaxNonceAge;
+}
+
 void LeaseController::apply_settings(const IncidentSettings& settings) {
   filter_ = settings.filter;
   scope_ = settings.members;
@@ -237,16 +241,26 @@ void LeaseController::send_orders(const DesiredLimits& desired, bool may_create)
     member.has_news |= member.has_order_in_flight;
     if (member.has_order_in_flight) continue;
     if (loop_.now() < member.next_order_time) continue;
-    if (member.nonce_time >= loop_.now() - kMaxNonceAge || member.has_refused_query) {
+    const bool is_renewal = plan.is_renewal;
+    if (member.has_valid_nonce(loop_.now()) || member.has_refused_query) {
       send_order(target.first, target.second, std::move(plan), desired);
     } else if (!member.nonce.empty() && requester_.is_one_way()) {
       send_one_way_order(target.first, target.second, std::move(plan), desired);
     } else if (!member.nonce.empty()) {
       send_urgent_renewals(target.first, target.second, std::move(plan), desired);
     }
+    if (!is_renewal && member.is_overloaded) request_nonce(target.first);
   }
   announce_settings_version();
   schedule_next_order();
+}
+
+// The answer to an order without limits has a nonce, and so has that of an order in flight.
+void LeaseController::request_nonce(Asn asn) {
+  MemberState& member = members_[asn];
+  if (member.has_order_in_flight || loop_.now() < member.next_nonce_request_time) return;
+  member.next_nonce_request_time = loop_.now() + kMaxRetryDelay;
+  send_order(asn, incident_id_, {.is_renewal = false}, {});
 }
 
 // A member without a lease may get no query before a partitioned replica orders one.

@@ -59,6 +59,9 @@ class LeaseController {
   bool needs_frequent_nonces(Asn asn) const;
   // The member has refused a query, so only the answer to an order can report a lease's end.
   void record_query_refusal(Asn asn);
+  // An overloaded manager has refused a query for the member, and may refuse every poll. Until the
+  // member's next report, orders therefore fetch their own nonces.
+  void record_overload(Asn asn) { members_[asn].is_overloaded = true; }
   // Takes over a lease that the previous driver reported at `report_time`. Of a known lease, it
   // takes only the flood's age, and only until this driver has seen the flood itself.
   void inherit_lease(const wire::IncidentFindings::Lease& lease, TimePoint report_time);
@@ -81,6 +84,10 @@ class LeaseController {
     std::string nonce;
     std::optional<TimePoint> nonce_time;  // No later than the nonce's issue.
     TimePoint nonce_arrival_time;
+    // Likewise, for a nonce from an order's answer. Set only while `is_overloaded`.
+    std::optional<TimePoint> order_nonce_time;
+    TimePoint next_nonce_request_time = TimePoint::min();
+    bool is_overloaded = false;  // See record_overload().
     std::optional<TimePoint> last_answer_time;
     TimePoint next_order_time = TimePoint::min();
     int timeout_count = 0;  // Of consecutive orders.
@@ -94,6 +101,7 @@ class LeaseController {
     uint64_t revocation_id = 0;  // See wire::Order.
 
     void store_nonce(const std::string& value, TimePoint arrival_time);
+    bool has_valid_nonce(TimePoint time) const;
   };
 
   // One order: all of its leases have the same member and incident.
@@ -120,6 +128,7 @@ class LeaseController {
   Action select_action(const LeaseKey& key, const TrackedLease& lease, const DesiredLimit* limit,
                        const LeaseKey* primary_key) const;
   void schedule_next_order();
+  void request_nonce(Asn asn);
   void send_one_way_order(Asn asn, const std::string& incident_id, OrderPlan plan,
                           const DesiredLimits& desired);
   void send_urgent_renewals(Asn asn, const std::string& incident_id, OrderPlan plan,

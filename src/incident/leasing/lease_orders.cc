@@ -8,6 +8,7 @@
 #include "common/protocol_limits.h"
 #include "incident/leasing/lease_controller.h"
 #include "incident/leasing/order_timing.h"
+#include "incident/leasing/reported_status.h"
 #include "lease/lease.h"
 #include "lease/lease_table.h"
 #include "lease/limit_checks.h"
@@ -60,8 +61,9 @@ void LeaseController::schedule_next_order() {
     if (member.has_order_in_flight) continue;
     add_time(member.next_order_time);
     add_time(lease.next_withdrawal_time);
-    const bool has_nonce = member.nonce_time >= lease.next_order_time - kMaxNonceAge;
-    if (has_nonce || member.has_refused_query || requester_.is_one_way()) {
+    add_time(member.next_nonce_request_time);
+    if (member.has_valid_nonce(lease.next_order_time) || member.has_refused_query ||
+        requester_.is_one_way()) {
       add_time(lease.next_order_time);
     } else if (lease.is_held()) {
       add_time(std::max(lease.next_order_time, lease.expiry_time - kUrgentRenewalMargin));
@@ -94,7 +96,7 @@ void LeaseController::send_order(Asn asn, const std::string& incident_id, OrderP
   if (settings_version_.time_us() != 0) *order.mutable_settings_version() = settings_version_;
   if (settings_version_.has_quorum()) plan.settings_time_us = settings_version_.time_us();
   // Without a nonce, the order only asks for the state of its leases.
-  if (members_[asn].nonce_time >= now - kMaxNonceAge) order.set_nonce(members_[asn].nonce);
+  if (members_[asn].has_valid_nonce(now)) order.set_nonce(members_[asn].nonce);
   if (plan.has_aged_nonce) {
     const Duration age = now - members_[asn].nonce_arrival_time;
     order.set_nonce(members_[asn].nonce);
@@ -167,6 +169,7 @@ void LeaseController::handle_answer(Asn asn, const OrderPlan& plan, const wire::
   member.last_answer_time = loop_.now();
   if (loop_.now() - order_time < kOrderTimeout / 2) member.timeout_count = 0;
   member.store_nonce(answer.nonce(), loop_.now());
+  if (member.is_overloaded && is_valid_nonce(answer.nonce())) member.order_nonce_time = order_time;
   // Without a nonce, the responder had no enforcer to tell.
   if (!answer.nonce().empty()) {
     member.announced_time_us = plan.settings_time_us;
@@ -185,7 +188,7 @@ void LeaseController::handle_answer(Asn asn, const OrderPlan& plan, const wire::
     member.has_news |= !previous || previous->state() != status->state() ||
                        previous->limit().rate_pps() != status->limit().rate_pps();
     // Without count reports, only the drops show that the flood lasts.
-    if (plan.has_aged_nonce && previous &&
+    if ((plan.has_aged_nonce || member.is_overloaded) && previous &&
         previous->dropped_packet_count() < status->dropped_packet_count()) {
       leases_.at(key).drop_time = order_time;
     }

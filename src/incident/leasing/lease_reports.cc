@@ -127,7 +127,8 @@ void LeaseController::record_report(Asn asn, const wire::EnforcementReport& repo
   if (member.nonce_time > query_time) return;
   member.store_nonce(report.nonce(), loop_.now());
   member.nonce_time = query_time;
-  member.has_refused_query = false;
+  member.order_nonce_time.reset();
+  member.has_refused_query = member.is_overloaded = false;
   member.reads_further_orders = report.reads_further_orders();
   lease_set_.set_report(asn, bound_enforcement_report(report));
   // The nonce may come from an enforcer that has returned. Such reports have a backoff of their

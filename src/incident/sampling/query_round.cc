@@ -4,6 +4,7 @@
 #include "common/link_result.h"
 #include "evidence/false_match_bound.h"
 #include "trace/match_forwarder.h"
+#include "trace/member_outcome.h"
 #include "trace/surveying_requester.h"
 
 namespace bifrost {
@@ -90,6 +91,7 @@ class QueryRound : public std::enable_shared_from_this<QueryRound> {
 
   void handle_answer(Asn responder, wire::QueryAnswer answer) {
     pending_members_.erase(responder);
+    overloaded_members_.erase(responder);
     has_remote_answer_ |= responder != outcome_.result->get_origin();
     follow_paths(responder, answer);
     answers_.emplace_back(responder, std::move(answer));
@@ -107,13 +109,17 @@ class QueryRound : public std::enable_shared_from_this<QueryRound> {
     stop_awaiting(asn);
   }
 
-  void handle_completion(const std::vector<MemberFailure>& failures) {
+  void handle_overload(Asn asn) { overloaded_members_.insert(asn); }
+
+  void handle_completion(std::vector<MemberFailure> failures) {
+    for (MemberFailure& failure : failures) failure = explain_failure(std::move(failure));
     timer_.cancel();
     pending_members_.clear();
     tracker_.add_failures(failures);
     for (const MemberFailure& failure : failures) {
       const bool is_busy = failure.reason == wire::FAILURE_REASON_BUSY;
       if (is_busy) count_response(true);
+      if (shows_overload(failure)) overloaded_members_.insert(failure.asn);
       if (is_busy || (failure.reason == wire::FAILURE_REASON_TIMEOUT &&
                       !unroutable_members_.contains(failure.asn))) {
         outcome_.late_members.insert(failure.asn);
@@ -186,11 +192,32 @@ class QueryRound : public std::enable_shared_from_this<QueryRound> {
     });
   }
 
-  // One slow member does not make the alliance slow.
   void count_response(bool is_late) {
     ++response_count_;
     late_response_count_ += is_late ? 1 : 0;
-    outcome_.is_slow = late_response_count_ >= std::max<size_t>(2, response_count_ / 4);
+  }
+
+  // One slow member does not make the alliance slow.
+  bool has_late_responses() const {
+    return late_response_count_ >= std::max<size_t>(2, response_count_ / 4);
+  }
+
+  // Beside a refusal, silence is no sign of an outage. Nearly all members of a large alliance
+  // answer an unsigned survey, which no relay refuses, so a few refusals there can hide every
+  // entry.
+  bool is_held_up_by_overload() const {
+    const size_t missing_count = pending_members_.size() + outcome_.late_members.size();
+    return (!overloaded_members_.empty() &&
+            missing_count >= std::max<size_t>(2, member_count_ / 4)) ||
+           (overloaded_members_.size() >= 2 && member_count_ >= kMinSurveyMemberCount);
+  }
+
+  // Replaces the timeout of a member whose request has been refused.
+  MemberFailure explain_failure(MemberFailure failure) const {
+    if (failure.reason != wire::FAILURE_REASON_TIMEOUT ||
+        !overloaded_members_.contains(failure.asn))
+      return failure;
+    return {failure.asn, wire::FAILURE_REASON_BUSY, kOverloadRetryDelay};
   }
 
   void stop_awaiting(Asn asn) {
@@ -238,9 +265,11 @@ class QueryRound : public std::enable_shared_from_this<QueryRound> {
     outcome_.result->set_preliminary(is_preliminary);
     outcome_.end_time = loop_.now();
     // In a burst, the members on the flood's paths answer long before the survey reaches the rest.
-    outcome_.is_slow |= !outcome_.is_final && !is_preliminary && has_remote_answer_ &&
-                        member_count_ >= kMinSurveyMemberCount &&
+    if (!is_preliminary && (!outcome_.is_final || awaited_members_.size() <= member_count_ / 2)) {
+      lacks_majority_ = has_remote_answer_ && member_count_ >= kMinSurveyMemberCount &&
                         awaited_members_.size() > member_count_ / 2;
+    }
+    outcome_.is_slow = lacks_majority_ || has_late_responses() || is_held_up_by_overload();
     for (auto& [responder, answer] : std::exchange(answers_, {})) {
       if (const Result<> added = add_charged_answer(responder, answer); !added) {
         static FaultCounter refusals("answers_over_budget_total",
@@ -265,10 +294,11 @@ class QueryRound : public std::enable_shared_from_this<QueryRound> {
     if (is_checking_delay_) return;
     outcome_.has_short_window = delay_check_->has_found_delay();
     UnreachedTracker tracker = tracker_;
-    for (const Asn asn : pending_members_) tracker.add_failures({{.asn = asn}});
+    for (const Asn asn : pending_members_) tracker.add_failures({explain_failure({.asn = asn})});
     outcome_.unreached = tracker.get_members();
     for (UnreachedMember& member : outcome_.unreached)
-      member.is_pending = is_preliminary && awaited_members_.contains(member.asn);
+      member.is_pending = is_preliminary && awaited_members_.contains(member.asn) &&
+                          !overloaded_members_.contains(member.asn);
     on_outcome_(outcome_);
     outcome_.is_update = !is_preliminary;
     outcome_.reports.clear();
@@ -286,10 +316,12 @@ class QueryRound : public std::enable_shared_from_this<QueryRound> {
   std::set<Asn> pending_members_;
   std::set<Asn> awaited_members_;
   std::set<Asn> unroutable_members_;
+  std::set<Asn> overloaded_members_;  // Without an answer, after a refusal for lack of CPU time.
   // The awaited members from which samples came. Absent if no preliminary outcome can follow.
   std::optional<std::set<Asn>> path_members_;
   bool has_new_entry_ = false;  // Since the latest outcome.
   bool has_remote_answer_ = false;
+  bool lacks_majority_ = false;     // Most members were overdue, and have not answered since.
   bool is_checking_delay_ = false;  // The outcome waits for `delay_check_`.
   size_t response_count_ = 0;
   size_t late_response_count_ = 0;
@@ -340,12 +372,15 @@ void run_query_round(EventLoop& loop, Requester& requester, RoundRequest request
                                                   std::move(delay_check), std::move(on_outcome));
   options.timeout = round->get_lifetime();
   options.on_no_route = [round](Asn asn) { round->handle_missing_route(asn); };
+  options.on_overload = [round](Asn asn) { round->handle_overload(asn); };
   requester.send_request(
       std::move(message), std::move(options),
       [round](Asn responder, wire::Answer& answer) {
         round->handle_answer(responder, std::move(*answer.mutable_query()));
       },
-      [round](const std::vector<MemberFailure>& failures) { round->handle_completion(failures); });
+      [round](std::vector<MemberFailure> failures) {
+        round->handle_completion(std::move(failures));
+      });
 }
 
 }  // namespace bifrost

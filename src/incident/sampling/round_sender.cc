@@ -1,6 +1,7 @@
 #include "incident/sampling/round_sender.h"
 
 #include "common/metrics.h"
+#include "trace/member_outcome.h"
 
 namespace bifrost {
 namespace {
@@ -132,10 +133,12 @@ void RoundSender::send_query(RoundRequest request, std::shared_ptr<RoundResult> 
   request.path_delays = path_delays_;
   request.min_timeout = pacer_.get_min_timeout();
   for (const UnreachedMember& member : unreached_) {
-    // In a congested alliance, a member that timed out is more likely slow than dead.
+    // In a congested alliance, a member that timed out is more likely slow than dead. An outcome
+    // that preceded a busy member's next refusal would end the backoff.
     if (member.failure && !recovered_members_.contains(member.asn) &&
         !has_late_answer(member.asn) &&
-        !(pacer_.is_congested() && member.failure->reason == wire::FAILURE_REASON_TIMEOUT)) {
+        !(pacer_.is_congested() && (member.failure->reason == wire::FAILURE_REASON_TIMEOUT ||
+                                    shows_overload(*member.failure)))) {
       request.silent_members.insert(member.asn);
     }
   }

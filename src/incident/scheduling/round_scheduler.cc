@@ -5,6 +5,8 @@
 #include "common/metrics.h"
 #include "common/protocol_limits.h"
 #include "incident/scheduling/hiding_links.h"
+#include "trace/member_outcome.h"
+#include "trace/surveying_requester.h"
 
 namespace bifrost {
 namespace {
@@ -25,6 +27,23 @@ constexpr Duration kFirstUnpacedRoundDelay = 1s;
 // and have no entry yet go first.
 constexpr Duration kFirstEntryRepeatDelay = 1s;
 constexpr Duration kFurtherEntryRepeatDelay = 4s;
+// More refused members than this were hidden from a survey, and are not likely to hold leases.
+constexpr size_t kMaxPolledRefusedMemberCount = 16;
+
+std::vector<Asn> list_overloaded_members(const std::vector<UnreachedMember>& members) {
+  std::vector<Asn> asns;
+  for (const UnreachedMember& member : members) {
+    if (member.failure && shows_overload(*member.failure)) asns.push_back(member.asn);
+  }
+  return asns;
+}
+
+// True while overloaded managers keep refusing an incident's rounds, as they did while its flood
+// was unexplained. The members behind them may have entries, or leases that nobody renews.
+bool has_refused_first_round(const RoundSender& rounds, const MissedRounds& missed_rounds) {
+  return !list_overloaded_members(rounds.get_unreached()).empty() &&
+         !list_overloaded_members(missed_rounds.add_missing_members({})).empty();
+}
 
 }  // namespace
 
@@ -101,6 +120,11 @@ bool RoundScheduler::is_urgent(const SampleStream& stream) const {
   if (stream.source == SampleSource::kLinks && has_recent_recovery()) return true;
   // A probe that has just returned has no samples yet.
   if (&stream == &streams_.own && has_recent_recovery() && !victim_.is_complete) return true;
+  // Only a backoff keeps such rounds from adding to the overload.
+  if (&stream == &streams_.own && rounds_.get_pacer().is_congested() &&
+      has_refused_first_round(rounds_, missed_rounds_)) {
+    return true;
+  }
   if (stream.source != SampleSource::kOffered) return is_urgent();
   return !has_named_entry_ || !victim_.is_complete || victim_.offered_pps == 0;
 }
@@ -109,6 +133,11 @@ bool RoundScheduler::is_urgent(const SampleStream& stream) const {
 TimePoint RoundScheduler::get_history_due_time() const {
   if (monitor_.is_measuring() || rounds_.get_round_count() == 0 || !victim_.is_available ||
       !has_requested_profile_ || history_.is_empty()) {
+    return TimePoint::max();
+  }
+  // The few rounds that get through go to the flood that still lasts.
+  if (victim_.offered_pps > 0 && rounds_.get_pacer().is_congested() &&
+      has_refused_first_round(rounds_, missed_rounds_)) {
     return TimePoint::max();
   }
   const Duration interval = has_named_entry_ && !has_recent_recovery() ? kHistoryRoundInterval : 0s;
@@ -174,6 +203,15 @@ std::set<Asn> RoundScheduler::get_status_members() const {
       (has_unexplained_flood_ || !victim_.is_complete || (members.empty() && !is_urgent()))) {
     members.insert(environment_.local_asn);
   }
+  // A member whose answer was lost may hold a lease. Its rule hides it from forwarded queries, and
+  // the samples that follow a survey have a low priority, so only a poll finds it before the
+  // expiry.
+  if (get_member_count() >= kMinSurveyMemberCount && !is_urgent() &&
+      has_refused_first_round(rounds_, missed_rounds_)) {
+    const std::vector<Asn> refused = list_overloaded_members(rounds_.get_unreached());
+    if (refused.size() <= kMaxPolledRefusedMemberCount)
+      members.insert(refused.begin(), refused.end());
+  }
   return members;
 }
 
@@ -183,6 +221,11 @@ std::vector<DirectedLink> RoundScheduler::get_hiding_links() const {
 }
 
 bool RoundScheduler::has_priority(const SampleStream& stream) const {
+  // A refused round does not show that further ones would make no progress.
+  if ((&stream == &streams_.own || &stream == &streams_.history) &&
+      has_refused_first_round(rounds_, missed_rounds_)) {
+    return true;
+  }
   return is_urgent(stream) && stream.schedule.expects_progress();
 }
 

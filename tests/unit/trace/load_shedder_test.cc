@@ -81,6 +81,33 @@ TEST_F(LoadShedderTest, AdmitsByClassAndNotByArrival) {
   EXPECT_THAT(refused_, IsEmpty());
 }
 
+TEST_F(LoadShedderTest, CountsFollowFirstRoundsAndPrecedeLaterRounds) {
+  wire::Request poll = make_query();
+  poll.mutable_query()->clear_samples();
+  wire::Request report;
+  report.mutable_order()->set_count_report("counts");
+  wire::Request later_round = make_query();
+  later_round.set_priority(wire::PRIORITY_LATER_ROUND);
+  defer_request("later round", later_round);
+  defer_request("counts", poll);
+  defer_request("counts", report);
+  defer_request("first round", make_query());
+  loop_.run_for(1ms);
+  EXPECT_THAT(admitted_, ElementsAre("first round", "counts", "counts", "later round"));
+}
+
+TEST_F(LoadShedderTest, FirstRoundIsNotRefusedForItsWaitInSocketsThatCarryTraces) {
+  wire::Request trace = make_query();
+  trace.clear_incident_id();
+  defer_request("trace", trace, 900ms);
+  defer_request("first round", make_query(), 900ms);
+  defer_request("hopeless first round", make_query(), 1600ms);
+  loop_.run_for(4s);
+  defer_request("first round without traces", make_query(), 900ms);
+  EXPECT_THAT(admitted_, ElementsAre("first round"));
+  EXPECT_THAT(refused_, ElementsAre("trace", "hopeless first round", "first round without traces"));
+}
+
 TEST_F(LoadShedderTest, RankOfAnIncidentDoesNotDependOnArrival) {
   const auto list_admissions = [&](const std::vector<std::string>& ids) {
     for (const std::string& id : ids) {
@@ -155,6 +182,24 @@ TEST(SlowRelayTest, TraceUsesAnotherReplicaOrRoute) {
       EXPECT_EQ(result.answered.contains(2), replica_count == 2);
     }
   }
+}
+
+TEST(SlowRelayTest, QueryIsNotRepeatedToAReplicaThatRefusedOneSecondsAgo) {
+  TestAlliance alliance({{1, 2}}, 2);
+  int delegation_count = 0;
+  alliance.get_busy_duration = [](const NodeId& node) { return node.asn == Asn{2} ? 1s : 0s; };
+  alliance.interceptor = [&](const NodeId&, const NodeId&, wire::Envelope& message) {
+    if (!message.has_delegation()) return true;
+    ++delegation_count;
+    wire::QueueReport& report = *message.mutable_delegation()->mutable_queue_report();
+    report.set_sent_ns(report.sent_ns() - Duration(600ms).count());
+    return true;
+  };
+  alliance.start_request(make_query(), {Asn{2}});
+  alliance.loop.run_for(3s);
+  EXPECT_EQ(std::exchange(delegation_count, 0), 2);
+  EXPECT_EQ(alliance.run_request(make_query(), {Asn{2}}).failures.at(2), "busy");
+  EXPECT_EQ(delegation_count, 1);
 }
 
 TEST(RoutineOrderTest, CausesNoPingWhileItsRelayForwardsIt) {
