@@ -4,7 +4,8 @@
 
 **Symptom:** With 1,000 floods on 150 networks, no alert and no busy probe, the packets' delay grew by about 0.5 s every second.
 
-**Cause:** No probe's backpressure: a router queues its mirror streams, and those queues were empty. A router read at most 64 KiB, or 372 packets,
+**Cause:** No probe's backpressure: a router queues its mirror streams, and in an overloaded run a hop took 5.7 s while those queues were empty.
+A router read at most 64 KiB, or 372 packets,
 from each stream per loop iteration. When ticks fell due directly after each other, a stream between two hubs was read far below its
 rate of 50,000 packets/s and more, while the router used only 60 to 70% of a core. Runnable daemons made that likelier, because a router had only three times the
 scheduling weight of each, and the same as each of the lab's polling threads.
