@@ -557,6 +557,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 - [A full disk failed CI, and the output did not say so](bug-full-disk-fails-ci.md)
 - [The XDP restart test depended on the time that a restart takes](bug-xdp-restart-test-timing.md)
+- [System tests that fail now and then](bug-intermittent-system-tests.md)
 - [Console tests fail now and then](bug-browser-driver-port-race.md)
 - [The history checker excuses more than the promises do](bug-checker-exemptions.md)
 - [Tests were eased while the product stayed the same](bug-eased-tests.md)

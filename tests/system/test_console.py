@@ -1,6 +1,7 @@
 """The web console in headless Chromium, against a running lab."""
 
 import re
+import time
 from pathlib import Path
 
 import pytest
@@ -284,7 +285,12 @@ def test_approval_after_revocation_succeeds_only_with_rule(approval_lab, console
     for round_count in range(1, 4):
         console.click_element(select_button(lease_id, "Approve"))
         console.submit_dialog()
-        assert count_rule_events("install") == round_count
+        success_unix_s = time.time()
+        # The router timestamps its event, and another process appends it to the history.
+        wait_until(lambda: count_rule_events("install") >= round_count)
+        installations = approval_lab.read_history("rule", action="install")
+        assert len(installations) == round_count
+        assert installations[-1]["unix_s"] < success_unix_s
         console.wait_for_text("[aria-label=Current]", "active")
         console.click_element(select_button(lease_id, "Revoke"))
         console.submit_dialog()
@@ -592,7 +598,7 @@ def test_verdicts_overrides_and_report(start_lab, console, tmp_path):
     console.driver.execute_cdp_cmd("Browser.setDownloadBehavior", behavior)
     console.click_label("Report")
     (report_file,) = wait_until(lambda: list(tmp_path.glob("incident-*.md")))
-    assert "| b-edge | lifted |" in report_file.read_text()
+    assert "| b-edge | lifted |" in wait_until(report_file.read_text)
 
 
 def test_warning_names_limit_that_drops_clients(start_lab, console):

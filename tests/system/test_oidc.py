@@ -36,7 +36,7 @@ def provider(tmp_path: Path) -> Iterator[OidcProvider]:
         provider.add_user("mallory", groups=["sales"])
         yield provider
     finally:
-        provider.stop()
+        provider.close()
 
 
 def enable_sign_in(managers: list[Manager], provider: OidcProvider, is_confidential: bool) -> None:

@@ -38,7 +38,10 @@ def test_only_the_entrys_router_limits_through_faults(network, tmp_path_factory)
     (lease,) = network.list_leases("b")
     assert (lease["link"], lease["state"]) == ("customer", "announced")
     assert "other_affected_links" not in lease
-    assert entry.client.run_command("show route").count(" from 127.0.0.1") == 2
+    # The first reflector's copy suffices for the route.
+    wait_until(
+        lambda: entry.client.run_command("show route").count(" from 127.0.0.1") == 2, TOLERANCE_S
+    )
     assert network.measure_flood_pps("victim") < 0.05 * FLOOD_PPS
 
     network.reflectors[1].kill()

@@ -49,9 +49,12 @@ class OidcProvider:
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
-        with socket.socket() as reservation:
-            reservation.bind(("127.0.0.1", 0))
-            port = reservation.getsockname()[1]
+        # While this socket is bound, the kernel assigns the port to no other process. Glewlwyd can
+        # still listen on it, also after stop() and start().
+        self._port_reservation = socket.socket()
+        self._port_reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self._port_reservation.bind(("127.0.0.1", 0))
+        port = self._port_reservation.getsockname()[1]
         self.url = f"http://127.0.0.1:{port}"
         self.issuer = f"{self.url}/api/oidc"
         self._create_files(port)
@@ -70,6 +73,10 @@ class OidcProvider:
     def stop(self) -> None:
         self._process.kill()
         self._process.wait()
+
+    def close(self) -> None:
+        self.stop()
+        self._port_reservation.close()
 
     def add_client(self, redirect_uris: list[str], is_confidential: bool) -> None:
         client = {

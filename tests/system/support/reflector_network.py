@@ -3,8 +3,8 @@
 Each BGP client stands for one of its routers, and enforces its routes on one interface.
 """
 
-import contextlib
 import socket
+import struct
 import time
 
 from support.bgp_reflection import (
@@ -15,7 +15,7 @@ from support.bgp_reflection import (
     FrrReflector,
     start_bird_reflector,
 )
-from support.enforcement import list_leases
+from support.enforcement import SO_RCVBUFFORCE, list_leases
 from support.ixp_network import ASNS, IxpNetwork
 from support.lab import BIN_DIRECTORY
 
@@ -24,6 +24,14 @@ HOLD_TIME_S = 3
 RESTART_TIME_S = 4
 # For a test's own polling, and a router's reaction to an expired timer.
 TOLERANCE_S = 2
+SOL_PACKET, PACKET_STATISTICS = 263, 6
+
+
+def read_packet_counts(receiver):
+    """Returns the numbers of packets that were queued and dropped since the previous call."""
+    statistics = receiver.getsockopt(SOL_PACKET, PACKET_STATISTICS, 8)
+    total_count, dropped_count = struct.unpack("II", statistics)
+    return total_count - dropped_count, dropped_count
 
 
 def format_settings(scopes, reflector_count=2, add_path=False):
@@ -124,11 +132,13 @@ class ReflectorNetwork(IxpNetwork):
         """Returns the rate of the flood's packets that the node `name` receives."""
         with self.nodes[name].enter():
             receiver = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x0800))
-        count = 0
-        deadline = time.monotonic() + duration_s
         with receiver:
-            receiver.settimeout(0.1)
-            while time.monotonic() < deadline:
-                with contextlib.suppress(TimeoutError):
-                    count += receiver.recv(24)[12:14] == bytes([100, 64])
-        return count / duration_s
+            # The kernel queues the whole interval, so this thread's scheduling loses no packet.
+            receiver.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 64 << 20)
+            start_s, (skipped_count, _) = time.monotonic(), read_packet_counts(receiver)
+            time.sleep(duration_s)
+            end_s, (queued_count, dropped_count) = time.monotonic(), read_packet_counts(receiver)
+            assert dropped_count == 0, f"the receive buffer dropped {dropped_count} packets"
+            headers = [receiver.recv(24) for _ in range(skipped_count + queued_count)]
+        flood_count = sum(header[12:14] == bytes([100, 64]) for header in headers[skipped_count:])
+        return flood_count / (end_s - start_s)
