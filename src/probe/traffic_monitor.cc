@@ -18,6 +18,8 @@ constexpr size_t kMaxEagerWatchCount = 16;
 // well. Their start waits this long per existing watch, which bounds the time spent on updates.
 constexpr Duration kUpdateDelayPerWatch = 5ms;
 constexpr Duration kMaxUpdateDelay = 2s;
+// A loop that has not been idle for this long updates as if the link had many watches.
+constexpr Duration kMinSaturatedDuration = 250ms;
 constexpr Duration kMaxNegligibleLag = 100ms;
 // Beyond these, the probe or its input has stalled.
 constexpr Duration kMaxLiveSliceDuration = 2s;
@@ -250,7 +252,10 @@ void TrafficMonitor::add_table_slice(Direction direction, TimePoint now) {
 
 bool TrafficMonitor::is_filter_update_due(TimePoint now) const {
   if (!has_pending_watches_) return false;
-  const Duration delay = std::min(kUpdateDelayPerWatch * std::ssize(watches_), kMaxUpdateDelay);
+  const Duration delay =
+      loop_.get_busy_duration() >= kMinSaturatedDuration
+          ? kMaxUpdateDelay
+          : std::min(kUpdateDelayPerWatch * std::ssize(watches_), kMaxUpdateDelay);
   if (delay <= kMaxReportDelay || now - filter_update_time_ >= delay) return true;
   return std::ranges::any_of(active_watches_, [&](WatchMap::iterator entry) {
     const auto may_be_flood = [&](const WatchedTraffic& traffic) {
@@ -327,6 +332,7 @@ TrafficMonitor::Watch TrafficMonitor::make_watch(const TrafficFilter& filter) co
     const auto slices = get_rate_table(direction).get_recent_slices(kRetentionWindow);
     WatchedTraffic& traffic = watch.directions[direction];
     traffic.rate_end = slices.empty() ? slice_start_ : slices.front().start;
+    for (const RateSlice& slice : slices) __builtin_prefetch(slice.sample.get_entries().data());
     for (const RateSlice& slice : slices) {
       if (slice.sample.empty() && traffic.rate.is_idle()) continue;
       add_watch_slice(direction, estimate_slice(slice, filter), watch);
@@ -381,7 +387,8 @@ bool TrafficMonitor::has_traffic_or_watch(std::span<const TrafficFilter> filters
 
 void TrafficMonitor::watch_filters(std::span<const TrafficFilter> filters, Asn requester) {
   const auto is_watched = [&](const TrafficFilter& filter) { return watches_.contains(filter); };
-  const bool is_eager = watches_.size() <= kMaxEagerWatchCount;
+  const bool is_eager =
+      watches_.size() <= kMaxEagerWatchCount && loop_.get_busy_duration() < kMinSaturatedDuration;
   if ((is_eager && !std::ranges::all_of(filters, is_watched)) ||
       loop_.now() - slice_start_ > kMaxReportDelay) {
     close_slice();
