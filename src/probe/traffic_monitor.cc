@@ -436,6 +436,9 @@ wire::RateReport TrafficMonitor::report_rates(const TrafficFilter& filter, Direc
   wire::RateReport report;
   if (const WatchedTraffic& traffic = watch.directions[direction]; traffic.rate.is_idle()) {
     WatchedTraffic current = traffic;
+    // The earlier slices only lengthen its silence, which no report shows.
+    current.rate_end = std::max(
+        current.rate_end, watch_slice_end_ - FilterRate::get_window(links_[direction].input_lag));
     add_empty_slices(direction, watch.start, watch_slice_end_, current);
     current.rate.fill_report(reference_time, report);
   } else {
