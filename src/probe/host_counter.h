@@ -2,6 +2,7 @@
 // that collide share a cell, so its count is an upper bound for each of them.
 #pragma once
 
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -36,26 +37,41 @@ class HostCounter {
     if (counts_.cells.empty()) return;
     packet_count_ += batch.packet_count;
     const uint32_t stride = counts_.stride;
+    if (pending_count_ + batch.packet_count > pending_cells_.size()) add_pending_cells();
+    uint16_t* cell = pending_cells_.data() + pending_count_;
     for (auto index = size_t(random_.generate_fraction() * stride); index < batch.packet_count;
          index += stride) {
       const DigestInput& input = batch.inputs[index];
-      counts_
-          .cells[get_host_cell(get_destination_key(input), input.get_protocol() == kProtocolTcp)] +=
-          stride;
+      *cell++ = get_host_cell(get_destination_key(input), input.get_protocol() == kProtocolTcp);
     }
+    pending_count_ = cell - pending_cells_.data();
   }
 
   // Returns the counts since the last call, which was `duration` ago. The first call starts them.
   HostCounts take_counts(Duration duration) {
+    add_pending_cells();
+    pending_cells_.resize(kMaxPendingCellCount);
     const double pps = double(std::exchange(packet_count_, 0)) / to_seconds(duration);
     return std::exchange(
         counts_, {std::vector<uint32_t>(kHostCellCount), uint32_t(pps / kMaxCountedPps) + 1});
   }
 
  private:
+  // The table leaves the cache between two batches. This many counts share each of its misses
+  // among eight.
+  static constexpr size_t kMaxPendingCellCount = kHostCellCount / 2;
+
+  void add_pending_cells() {
+    const uint32_t stride = counts_.stride;
+    for (const uint16_t cell : std::span(pending_cells_).first(std::exchange(pending_count_, 0)))
+      counts_.cells[cell] += stride;
+  }
+
   SamplingRandom random_;
   HostCounts counts_;
   uint64_t packet_count_ = 0;
+  std::vector<uint16_t> pending_cells_;  // The first `pending_count_` are not in `counts_` yet.
+  size_t pending_count_ = 0;
 };
 
 }  // namespace bifrost
