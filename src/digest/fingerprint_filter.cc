@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <bitset>
 
 #include "digest/filter_layout.h"
 
@@ -141,6 +142,33 @@ bool contains_fingerprint(const Lookup& lookup) {
   }
 }
 
+bool contains_hash(const uint8_t* bytes, size_t partition_count, uint64_t hash) {
+  Lookup lookup = locate_group(bytes, partition_count, hash);
+  locate_slot(lookup);
+  return contains_fingerprint(lookup);
+}
+
+// A quiet link's bucket has a few packets, and one group per partition. A hash's fingerprint then
+// does not depend on its partition, so one bit test rejects nearly every miss. Returns false, and
+// does nothing, for any other filter.
+bool match_single_groups(const uint8_t* bytes, size_t partition_count,
+                         std::span<const uint64_t> hashes, uint8_t* matches) {
+  std::bitset<UINT16_MAX + 1> fingerprints;
+  for (size_t index = 0; index < partition_count; ++index) {
+    const auto partition = load_value<Partition>(bytes + get_directory_offset(index));
+    if (partition.slot_count != kSlotsPerGroup || partition.key_count > kSlotsPerGroup)
+      return false;
+    for (size_t key = 0; key < partition.key_count; ++key)
+      fingerprints.set(load_value<uint16_t>(bytes + partition.get_fingerprint_offset() + 2 * key));
+  }
+  for (const uint64_t hash : hashes) {
+    const bool is_match = fingerprints[uint16_t(scale_remainder(hash, kSlotsPerGroup))] &&
+                          contains_hash(bytes, partition_count, hash);
+    *matches++ = is_match ? 1 : 0;
+  }
+  return true;
+}
+
 }  // namespace
 
 Result<FingerprintFilter> FingerprintFilter::parse(PageBuffer buffer) {
@@ -168,9 +196,14 @@ void FingerprintFilter::match_hashes(std::span<const uint64_t> hashes, uint8_t* 
   // prefetches each of them, so that the cache misses of a chunk overlap.
   constexpr size_t kChunkSize = 64;
   constexpr size_t kMaxCachedSize = 256 << 10;
+  constexpr size_t kMinPrefilteredCount = 64;
   const uint8_t* const bytes = buffer_.data();
   const uint8_t* const end = bytes + buffer_.size();
   const size_t partition_count = load_value<uint32_t>(bytes);
+  if (hashes.size() >= kMinPrefilteredCount && buffer_.size() <= kMaxCachedSize &&
+      match_single_groups(bytes, partition_count, hashes, matches)) {
+    return;
+  }
   for (size_t offset = 0; offset < hashes.size(); offset += kChunkSize) {
     const auto chunk = hashes.subspan(offset, std::min(kChunkSize, hashes.size() - offset));
     if (buffer_.size() > kMaxCachedSize) {
@@ -184,12 +217,8 @@ void FingerprintFilter::match_hashes(std::span<const uint64_t> hashes, uint8_t* 
       }
     }
     for (const uint64_t hash : chunk) {
-      bool is_match = may_group_contain(locate_group(bytes, partition_count, hash), end);
-      if (is_match) [[unlikely]] {
-        Lookup lookup = locate_group(bytes, partition_count, hash);
-        locate_slot(lookup);
-        is_match = contains_fingerprint(lookup);
-      }
+      const bool is_match = may_group_contain(locate_group(bytes, partition_count, hash), end) &&
+                            contains_hash(bytes, partition_count, hash);
       *matches++ = is_match ? 1 : 0;
     }
   }

@@ -78,6 +78,29 @@ TEST(FingerprintFilterTest, HasNoFalseNegativesForAnyCountOrRepetition) {
   }));
 }
 
+TEST(FingerprintFilterTest, SmallFilterAnswersABatchAsItAnswersSingleHashes) {
+  constexpr size_t kInputCount = 3000;
+  const std::vector<DigestInput> inputs = make_inputs(0, kInputCount);
+  std::vector<uint64_t> hashes(kInputCount);
+  KeyedHash({1}, detect_hash_implementation()).hash_inputs(inputs, hashes.data());
+  // The same fingerprints in other slots and partitions.
+  for (size_t index = 0; index < kInputCount; ++index) {
+    for (const int bit : {28, 32}) hashes.push_back(hashes[index] ^ uint64_t{1} << bit);
+  }
+  for (const size_t packet_count : {1, 4, 100, 400}) {
+    TestBucket bucket(16);
+    bucket.stage_packets(0, packet_count);
+    const FingerprintFilter& filter = bucket.seal();
+    std::vector<uint8_t> expected(hashes.size());
+    for (size_t index = 0; index < hashes.size(); ++index)
+      filter.match_hashes({&hashes[index], 1}, &expected[index]);
+    std::vector<uint8_t> matches(hashes.size());
+    filter.match_hashes(hashes, matches.data());
+    EXPECT_EQ(matches, expected);
+    EXPECT_EQ(std::count(matches.data(), matches.data() + packet_count, 1), packet_count);
+  }
+}
+
 TEST(FingerprintFilterTest, HasTheSameBytesWithEveryInstructionSet) {
   EXPECT_TRUE(rc::check([](const HashKey& key) {
     TestBucket bucket(*rc::gen::element(4, 16), key);
