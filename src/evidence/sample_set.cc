@@ -1,11 +1,26 @@
 #include "evidence/sample_set.h"
 
+#include <bit>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "packet/packet_identity.h"
 
 namespace bifrost {
+namespace {
+
+// Returns an upper bound on the number of `samples` that share one packet identity.
+size_t bound_repeat_count(std::span<const Sample> samples) {
+  std::vector<uint32_t> counts(std::bit_ceil(samples.size()));
+  uint32_t largest_count = 0;
+  for (const Sample& sample : samples) {
+    const size_t hash = std::hash<DigestInput>{}(get_packet_identity(sample.input));
+    largest_count = std::max(largest_count, ++counts[hash & (counts.size() - 1)]);
+  }
+  return largest_count;
+}
+
+}  // namespace
 
 std::vector<Sample> SampleSet::select_new_inputs(std::vector<Sample> candidates) const {
   boost::unordered_flat_set<DigestInput, std::hash<DigestInput>> inputs;
@@ -47,6 +62,7 @@ double get_pps_per_packet(std::span<const WeightedSamples* const> batches) {
 }
 
 WeightedSamples limit_repeats(const WeightedSamples& samples, size_t max_repeat_count) {
+  if (bound_repeat_count(samples.samples) <= max_repeat_count) return samples;
   struct Repeats {
     size_t total_count = 0;
     size_t credit = 0;

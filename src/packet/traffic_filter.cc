@@ -54,7 +54,8 @@ VectorDefinition get_vector_definition(Vector vector, bool is_ipv6) {
   }
 }
 
-bool matches_vector(const DigestInput& input, Vector vector) {
+// Inlining keeps the definition's optional values in registers.
+[[gnu::flatten]] bool matches_vector(const DigestInput& input, Vector vector) {
   const VectorDefinition definition = get_vector_definition(vector, input.is_ipv6());
   // Every flag condition requires a set bit, so absent flags can be read as 0.
   const uint8_t tcp_flags = input.get_tcp_flags().value_or(0);
@@ -74,7 +75,7 @@ bool matches_vector(const DigestInput& input, Vector vector) {
   return mask;
 }
 
-bool TrafficFilter::matches(const DigestInput& input) const {
+[[gnu::flatten]] bool TrafficFilter::matches(const DigestInput& input) const {
   return contains_destination(destination, input) && matches_vector(input, vector) &&
          (!source_port || source_port == input.get_source_port()) &&
          (!destination_port || destination_port == input.get_destination_port()) &&

@@ -142,6 +142,17 @@ std::optional<uint16_t> get_field(const ObservedPacket& packet, Field field) {
   return std::nullopt;
 }
 
+using FieldValues = std::vector<std::optional<uint16_t>>;
+
+// Inlining keeps the optional values in registers.
+[[gnu::flatten]] FieldValues extract_values(const PacketPointers& packets, Field field) {
+  FieldValues values(packets.size());
+  for (size_t index = 0; index < packets.size(); ++index) {
+    values[index] = get_field(*packets[index], field);
+  }
+  return values;
+}
+
 TrafficFilter add_condition(TrafficFilter filter, const Condition& condition) {
   const uint16_t value = condition.value;
   const FieldRange lengths = filter.pattern.upper_layer_lengths.value_or(kAllLengths);
@@ -307,31 +318,44 @@ class HeaderSearch {
     return best_condition;
   }
 
+  // Calls `add_traffic` or `add_normal` with the table, each packet that has `field`, and its
+  // value.
   template <typename Sum>
-  ValueTable<Sum> index_values(Field field) const {
+  ValueTable<Sum>::Sums sum_by_value(Field field, const auto& add_traffic,
+                                     const auto& add_normal) const {
+    const FieldValues traffic_values = extract_values(traffic_, field);
+    const FieldValues normal_values = extract_values(normal_, field);
     ValueTable<Sum> table;
-    for (const PacketPointers* packets : {&traffic_, &normal_}) {
-      for (const ObservedPacket* packet : *packets) {
-        if (const auto value = get_field(*packet, field)) table.add_value(*value);
+    for (const FieldValues* values : {&traffic_values, &normal_values}) {
+      for (const std::optional<uint16_t>& value : *values) {
+        if (value) table.add_value(*value);
       }
     }
     for (uint16_t band = 0; field == Field::kTtlBand && band < kTtlBands.size(); ++band)
       table.add_value(band);
     table.create_sums();
-    return table;
+    for (size_t index = 0; index < traffic_.size(); ++index) {
+      if (const auto& value = traffic_values[index]) add_traffic(table, *traffic_[index], *value);
+    }
+    for (size_t index = 0; index < normal_.size(); ++index) {
+      if (const auto& value = normal_values[index]) add_normal(table, *normal_[index], *value);
+    }
+    return table.take_sums();
+  }
+
+  double get_normal_fraction(const ObservedPacket& packet) const {
+    return normal_scale_.count_packet(packet) / normal_count_;
   }
 
   std::map<FieldSet, Coverage> measure_sets(Field field, bool is_ipv6) const {
-    auto table = index_values<ValueUse>(field);
-    for (const ObservedPacket* packet : traffic_) {
-      if (const auto value = get_field(*packet, field)) table.get_sum(*value).add_traffic(*packet);
-    }
-    for (const ObservedPacket* packet : normal_) {
-      if (const auto value = get_field(*packet, field))
-        table.get_sum(*value).add_normal(*packet,
-                                         normal_scale_.count_packet(*packet) / normal_count_);
-    }
-    const ValueUses uses = table.take_sums();
+    const ValueUses uses = sum_by_value<ValueUse>(
+        field,
+        [](auto& table, const ObservedPacket& packet, uint16_t value) {
+          table.get_sum(value).add_traffic(packet);
+        },
+        [&](auto& table, const ObservedPacket& packet, uint16_t value) {
+          table.get_sum(value).add_normal(packet, get_normal_fraction(packet));
+        });
     std::map<FieldSet, Coverage> sets;
     for (const FieldSet& values : field == Field::kProtocolSet
                                       ? find_unused_protocols(uses, is_ipv6)
@@ -347,23 +371,19 @@ class HeaderSearch {
   }
 
   ValueTable<Coverage>::Sums measure_values(Field field) const {
-    auto table = index_values<Coverage>(field);
-    for (const ObservedPacket* packet : traffic_) {
-      if (const auto value = get_field(*packet, field)) {
-        table.get_sum(*value).traffic += packet->weight_pps / traffic_weight_;
-      }
-    }
-    for (const ObservedPacket* packet : normal_) {
-      const auto value = get_field(*packet, field);
-      if (!value) continue;
-      const double fraction = normal_scale_.count_packet(*packet) / normal_count_;
-      table.get_sum(*value).normal += fraction;
-      if (field == Field::kTtlBand && *value > 0 &&
-          get_entry_ttls(*value - 1).contains(*packet->ttl)) {
-        table.get_sum(*value - 1).normal += fraction;
-      }
-    }
-    auto values = table.take_sums();
+    auto values = sum_by_value<Coverage>(
+        field,
+        [&](auto& table, const ObservedPacket& packet, uint16_t value) {
+          table.get_sum(value).traffic += packet.weight_pps / traffic_weight_;
+        },
+        [&](auto& table, const ObservedPacket& packet, uint16_t value) {
+          const double fraction = get_normal_fraction(packet);
+          table.get_sum(value).normal += fraction;
+          if (field == Field::kTtlBand && value > 0 &&
+              get_entry_ttls(value - 1).contains(*packet.ttl)) {
+            table.get_sum(value - 1).normal += fraction;
+          }
+        });
     Coverage total;
     const auto accumulate = [&](auto& element) {
       total = {total.traffic + element.second.traffic, total.normal + element.second.normal};

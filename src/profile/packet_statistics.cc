@@ -1,9 +1,9 @@
 #include "profile/packet_statistics.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cmath>
-#include <map>
-#include <ranges>
+#include <functional>
 
 #include "profile/flow_label.h"
 #include "profile/labels.h"
@@ -19,23 +19,48 @@ constexpr double kMinCopiedFraction = 0.75;
 constexpr size_t kMaxTransferSourceCount = 7;
 constexpr size_t kMaxFlowSampleCount = 4;
 
+// The packets that share a key.
+struct PacketClass {
+  const ObservedPacket* first_packet = nullptr;
+  size_t count = 0;
+  double weight = 0;
+};
+
+// The classes are in the order of their first packets, so no sum depends on the hash's random key.
+std::vector<PacketClass> classify_packets(const PacketPointers& packets, const auto& get_key) {
+  boost::unordered_flat_map<uint64_t, size_t> indexes;  // By the keyed hash.
+  indexes.reserve(packets.size());
+  std::vector<PacketClass> classes;
+  classes.reserve(packets.size());
+  for (const ObservedPacket* packet : packets) {
+    const auto [index, is_new] =
+        indexes.try_emplace(std::hash<DigestInput>{}(get_key(*packet)), classes.size());
+    PacketClass& each = is_new ? classes.emplace_back(packet) : classes[index->second];
+    ++each.count;
+    each.weight += packet->weight_pps;
+  }
+  return classes;
+}
+
+std::vector<PacketClass> group_copies(const PacketPointers& packets) {
+  return classify_packets(packets, std::mem_fn(&ObservedPacket::input));
+}
+
 // Stray packets that share a transfer's header values do not make it a spoofed flood. The result
 // holds for 8 sources of equal rates.
 bool has_many_sources(const PacketPointers& packets) {
-  std::map<IpAddress, double> source_weights;
-  for (const ObservedPacket* packet : packets)
-    source_weights[packet->input.get_source()] += packet->weight_pps;
-  if (source_weights.size() <= kMaxTransferSourceCount) return false;
+  const auto sources = classify_packets(packets, [](const ObservedPacket& packet) {
+    const IpAddress source = packet.input.get_source();
+    DigestInput key;  // For its keyed hash.
+    std::ranges::copy(source.bytes, &key.bytes[DigestInput::kUpperLayerOffset]);
+    key.bytes[DigestInput::kProtocolOffset] = source.is_ipv6 ? 1 : 0;
+    return key;
+  });
+  if (sources.size() <= kMaxTransferSourceCount) return false;
   double square_sum = 0;
-  for (const double weight : source_weights | std::views::values) square_sum += weight * weight;
+  for (const PacketClass& source : sources) square_sum += source.weight * source.weight;
   const double effective_count = std::pow(sum_weights(packets), 2) / square_sum;
   return 2 * effective_count > kMaxTransferSourceCount + 1;
-}
-
-std::map<DigestInput, PacketPointers> group_copies(const PacketPointers& packets) {
-  std::map<DigestInput, PacketPointers> copies;
-  for (const ObservedPacket* packet : packets) copies[packet->input].push_back(packet);
-  return copies;
 }
 
 }  // namespace
@@ -48,6 +73,7 @@ double sum_weights(const PacketPointers& packets) {
 
 PacketPointers select_packets(const PacketPointers& packets, const TrafficFilter& filter) {
   PacketPointers selected;
+  selected.reserve(packets.size());
   std::ranges::copy_if(packets, std::back_inserter(selected),
                        [&](const ObservedPacket* packet) { return packet->fits(filter); });
   return selected;
@@ -79,7 +105,7 @@ double estimate_failed_fraction(const PacketPointers& packets) {
 }
 
 size_t count_independent_samples(const PacketPointers& packets) {
-  std::map<FlowKey, size_t> sample_counts;
+  boost::unordered_flat_map<FlowKey, size_t> sample_counts;
   return std::ranges::count_if(packets, [&](const ObservedPacket* packet) {
     return ++sample_counts[get_flow_key(packet->input, FlowDirection::kReceived)] <=
            kMaxFlowSampleCount;
@@ -88,8 +114,8 @@ size_t count_independent_samples(const PacketPointers& packets) {
 
 bool consists_of_copies(const PacketPointers& packets) {
   double repeat_weight = 0;
-  for (const auto& [input, equal_packets] : group_copies(packets)) {
-    if (equal_packets.size() >= kMinGroupSampleCount) repeat_weight += sum_weights(equal_packets);
+  for (const PacketClass& copies : group_copies(packets)) {
+    if (copies.count >= kMinGroupSampleCount) repeat_weight += copies.weight;
   }
   return repeat_weight > kMinCopiedFraction * sum_weights(packets);
 }
@@ -107,15 +133,16 @@ bool resembles_transfer(const PacketPointers& packets) {
 }
 
 bool splits_repeated_packets(const TrafficFilter& signature, const PacketPointers& packets) {
+  const std::vector<PacketClass> classes = group_copies(packets);
+  if (classes.size() == packets.size()) return false;
   double matched_weight = 0;
   double matched_repeat_weight = 0;
   double repeat_weight = 0;
-  for (const auto& [input, equal_packets] : group_copies(packets)) {
-    const double weight = sum_weights(equal_packets);
-    const double repeated = equal_packets.size() >= kMinRepeatCount ? weight : 0;
+  for (const PacketClass& copies : classes) {
+    const double repeated = copies.count >= kMinRepeatCount ? copies.weight : 0;
     repeat_weight += repeated;
-    if (!equal_packets.front()->fits(signature)) continue;
-    matched_weight += weight;
+    if (!copies.first_packet->fits(signature)) continue;
+    matched_weight += copies.weight;
     matched_repeat_weight += repeated;
   }
   return matched_repeat_weight > matched_weight / 2 && matched_repeat_weight < 0.4 * repeat_weight;

@@ -14,15 +14,19 @@ class ValueTable {
  public:
   using Sums = boost::container::flat_map<uint16_t, Sum>;
 
-  void add_value(uint16_t value) { words_[value / kWordBits] |= uint64_t{1} << value % kWordBits; }
+  void add_value(uint16_t value) {
+    uint64_t& word = words_[value / kWordBits];
+    const uint64_t bit = uint64_t{1} << value % kWordBits;
+    if ((word & bit) != 0) return;
+    word |= bit;
+    ++value_count_;
+  }
 
   // Call once, after the last add_value().
   void create_sums() {
-    size_t value_count = 0;
-    for (const uint64_t word : words_) value_count += word == 0 ? 0 : std::popcount(word);
     typename Sums::sequence_type sums;
-    sums.reserve(value_count);
-    for (size_t index = 0; index < words_.size(); ++index) {
+    sums.reserve(value_count_);
+    for (size_t index = 0; sums.size() < value_count_; ++index) {
       first_ranks_[index] = static_cast<uint16_t>(sums.size());
       for (uint64_t word = words_[index]; word != 0; word &= word - 1)
         sums.emplace_back(static_cast<uint16_t>(index * kWordBits + std::countr_zero(word)), Sum{});
@@ -32,9 +36,11 @@ class ValueTable {
 
   // `value` must have been added.
   Sum& get_sum(uint16_t value) {
-    const uint64_t lower_bits = (uint64_t{1} << value % kWordBits) - 1;
     const size_t index = value / kWordBits;
-    return sums_.nth(first_ranks_[index] + std::popcount(words_[index] & lower_bits))->second;
+    const uint64_t lower_bits = words_[index] & ((uint64_t{1} << value % kWordBits) - 1);
+    // Without a POPCNT instruction in the target, std::popcount() is a library call.
+    const int lower_count = lower_bits == 0 ? 0 : std::popcount(lower_bits);
+    return sums_.nth(first_ranks_[index] + lower_count)->second;
   }
 
   Sums take_sums() { return std::move(sums_); }
@@ -45,6 +51,7 @@ class ValueTable {
 
   std::array<uint64_t, kWordCount> words_{};
   std::array<uint16_t, kWordCount> first_ranks_{};
+  size_t value_count_ = 0;
   Sums sums_;
 };
 

@@ -101,6 +101,7 @@ void add_samples(const wire::SampleResponse& response, size_t max_count,
   };
   const size_t first_syn_index = output.samples.size();
   boost::unordered_flat_map<DigestInput, AnsweredInput, std::hash<DigestInput>> answered_inputs;
+  answered_inputs.reserve(answered_indexes.size());
   for (const size_t index : answered_indexes) {
     output.add_sample(
         answered.get_sample(index, reference_time),
@@ -382,6 +383,14 @@ Measurement combine_responses(std::span<const wire::SampleResponse* const> respo
     total_packet_count += get_count(response);
   }
   if (selection.max_count == 0 || responses.empty()) return measurement;
+  size_t offered_sample_count = 0;
+  for (const wire::SampleResponse* response : responses) {
+    offered_sample_count +=
+        response->samples().ages_ms_size() + response->handshakes().samples().ages_ms_size();
+  }
+  const size_t capacity = std::min(offered_sample_count, selection.max_count + responses.size());
+  measurement.samples.samples.reserve(capacity);
+  measurement.samples.details.reserve(capacity);
   for (const wire::SampleResponse* response : responses) {
     const double fraction = get_count(response) / total_packet_count;
     add_samples(*response, std::ceil(fraction * static_cast<double>(selection.max_count)),

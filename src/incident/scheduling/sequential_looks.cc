@@ -34,23 +34,21 @@ bool needs_all_handshakes(const WeightedSamples& samples, std::span<const Traffi
   });
 }
 
-WeightedSamples select_look(const WeightedSamples& samples, std::span<const size_t> indexes,
-                            Look look) {
-  WeightedSamples selected = samples;
-  selected.samples.clear();
-  selected.details.clear();
+// Fills `selected`, which has no samples yet, with those at `indexes`.
+void fill_look(std::span<const Sample> samples, std::span<const SampleDetail> details,
+               std::span<const size_t> indexes, Look look, WeightedSamples& selected) {
+  selected.samples.reserve(indexes.size());
+  selected.details.reserve(indexes.size());
   selected.look = look;
-  const double factor =
-      static_cast<double>(samples.samples.size()) / static_cast<double>(indexes.size());
+  const double factor = static_cast<double>(samples.size()) / static_cast<double>(indexes.size());
   for (const size_t index : indexes) {
-    SampleDetail detail = samples.details[index];
+    SampleDetail detail = details[index];
     for (double* weight : {&detail.weight, &detail.uniform_weight, &detail.handshake_weight,
                            &detail.answered_weight}) {
       *weight *= factor;
     }
-    selected.add_sample(samples.samples[index], detail);
+    selected.add_sample(samples[index], detail);
   }
-  return selected;
 }
 
 struct GroupCounts {
@@ -99,9 +97,10 @@ std::optional<WeightedSamples> split_looks(WeightedSamples& samples,
   const size_t count = samples.samples.size();
   if (count < 2 * kFirstLookSampleCount || needs_all_handshakes(samples, groups))
     return std::nullopt;
-  boost::unordered_flat_set<DigestInput, std::hash<DigestInput>> distinct;
+  boost::unordered_flat_set<uint64_t> distinct;  // The keyed hashes.
   distinct.reserve(count);
-  for (const Sample& sample : samples.samples) distinct.insert(sample.input);
+  for (const Sample& sample : samples.samples)
+    distinct.insert(std::hash<DigestInput>{}(sample.input));
   if (static_cast<double>(distinct.size()) < kMinDistinctFraction * static_cast<double>(count))
     return std::nullopt;
   std::vector<size_t> indexes(count);
@@ -109,8 +108,11 @@ std::optional<WeightedSamples> split_looks(WeightedSamples& samples,
   const std::vector<size_t> first_indexes = select_evenly(indexes, kFirstLookSampleCount);
   std::vector<size_t> second_indexes;
   std::ranges::set_difference(indexes, first_indexes, std::back_inserter(second_indexes));
-  WeightedSamples second_look = select_look(samples, second_indexes, Look::kSecond);
-  samples = select_look(samples, first_indexes, Look::kFirst);
+  const std::vector<Sample> all_samples = std::exchange(samples.samples, {});
+  const std::vector<SampleDetail> all_details = std::exchange(samples.details, {});
+  WeightedSamples second_look = samples;
+  fill_look(all_samples, all_details, first_indexes, Look::kFirst, samples);
+  fill_look(all_samples, all_details, second_indexes, Look::kSecond, second_look);
   return second_look;
 }
 
