@@ -127,6 +127,15 @@ void IncidentDriver::run_step() {
   }
   for (SampleStream* stream : streams_.all) stream->window.advance_time(now);
 
+  // Only the victim's own samples have labels and place limits, so their first round does not wait
+  // for one of uploaded samples that has started during a slow measurement.
+  if (const SampleStream& own = streams_.own;
+      !record_.has_named_entry() && rounds_.is_round_outstanding() && own.unsent_samples &&
+      !own.unsent_samples->samples.empty() &&
+      own.schedule.get_last_round_time() == TimePoint::min()) {
+    is_awaiting_reply_ = true;
+    return advance_stream(streams_.own);
+  }
   const bool is_unpaced = scheduler_.is_unpaced_round_due();
   const auto get_due_time = [&](const auto* each) { return scheduler_.get_due_time(*each); };
   SampleStream& stream =

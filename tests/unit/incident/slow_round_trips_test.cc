@@ -95,6 +95,20 @@ TEST_F(SlowRoundTripTest, SlowVictimNamesAndLimitsItsEntries) {
   expect_entries_in_time({"c-edge", "d-edge"});
 }
 
+TEST_F(SlowRoundTripTest, FirstOwnRoundDoesNotWaitForARoundOfUploadedSamples) {
+  start_alliance();
+  delay_victim(3s);
+  delay_probe('a', "a-victim", 400ms);
+  add_flow(kFromD, 2000);
+  run_for(3s);
+  get_service().add_flow_samples(capture_delivered(1s));
+  id_ = submit_alert(make_alert()).value().incident.id;
+  run_for(300ms);
+  ASSERT_EQ(get_view().findings.round_count(), 1);
+  run_for(2700ms);  // No answer to that round has arrived yet.
+  EXPECT_EQ(get_limited_links(), Names{"d-edge"});
+}
+
 TEST_F(SlowRoundTripTest, UnprobedEntryOfASlowMemberIsNamedAndLimited) {
   unprobed_ends_ = {"d-edge@d"};
   add_flow({"d-edge2", "a-d", "a-victim"}, 20);
