@@ -6,6 +6,7 @@
 #include "common/link_result.h"
 #include "common/metrics.h"
 #include "common/peer_table.h"
+#include "manager/first_arrival.h"
 #include "manager/lag_answers.h"
 #include "packet/sample_batch.h"
 #include "profile/flooding_peers.h"
@@ -23,6 +24,9 @@ constexpr Duration kMaxIncidentIdleTimeout = 1s;
 constexpr size_t kMaxSurveyedProbeCount = 64;
 // A slower probe, with a round trip of over 1 s, gets a lookup without a summary before it.
 constexpr Duration kMaxSummaryAllowance = 1500ms;
+// A forwarded query's flood crosses at least two links of the member. With at most this many, a
+// summary would spare few lookups and delay the others by a round trip.
+constexpr size_t kMaxDirectLookupLinkCount = 4;
 // An answer waits this long for the limits that its query placed, so that it can report them.
 constexpr Duration kMaxPlacementWait = 50ms;
 
@@ -161,6 +165,31 @@ struct QueryResponder::PendingQuery {
   Timer timer;
   Timer silence_timer;
   std::vector<Timer> placement_timers;
+  // Of the requester's own customer links. Their limits depend on the results of the other links.
+  std::vector<std::pair<const Link*, wire::LookupResponse>> customer_responses;
+  std::weak_ptr<PendingQuery> self;  // Set with `customer_responses`.
+
+  // Call when `answer` has every link's result. Calls `on_done` once, when the limits are placed or
+  // after kMaxPlacementWait.
+  void place_customer_limits(EventLoop& loop, const LimitPlacer& place_limits,
+                             std::function<void()> on_done) {
+    if (customer_responses.empty()) return on_done();
+    const auto pending_count = std::make_shared<int>(1);
+    const auto finish = [pending_count, on_done = std::move(on_done)] {
+      if (--*pending_count == 0) on_done();
+    };
+    for (const auto& [link, response] : std::exchange(customer_responses, {})) {
+      if (!is_first_arrival(get_message(), *links, answer, link->id)) continue;
+      ++*pending_count;
+      if (!place_limits(request, *link, response, [owner = self.lock(), finish] { finish(); }))
+        --*pending_count;
+    }
+    placement_timers.push_back(loop.schedule(kMaxPlacementWait, [pending_count, finish] {
+      *pending_count = std::min(*pending_count, 1);
+      finish();
+    }));
+    finish();
+  }
 
   const wire::Query& get_message() const { return request.request->query(); }
   TimePoint get_expiry_time() const {
@@ -260,8 +289,14 @@ void QueryResponder::count_links(const IncomingRequest& request, const CountScop
                                       std::min(overload_allowance / 2, query->idle_timeout / 4),
                                       has_frequent_surveys() ? kMaxSummaryInterval : 0s});
   const TimePoint sufficient_end = get_sufficient_summary_end(request);
+  const bool skips_summaries =
+      message.forwards_on_match() && probed_link_count_ <= kMaxDirectLookupLinkCount;
   for (const Link* link : std::vector(query->pending_links)) {
     LookupPruner& pruner = pruners_.at(link->id);
+    if (skips_summaries && scope && pruner.get_summary_end() < scope->end) {
+      handle_verdict(query, link, true);
+      continue;
+    }
     const Duration link_interval = pruner.get_summary_end() >= sufficient_end
                                        ? std::max(interval, kMaxSummaryInterval)
                                        : interval;
@@ -277,7 +312,19 @@ void QueryResponder::count_links(const IncomingRequest& request, const CountScop
 
 void QueryResponder::handle_verdict(const std::shared_ptr<PendingQuery>& query, const Link* link,
                                     bool needs_lookup) {
-  if (query->pending_links.empty()) return;
+  if (query->pending_links.empty()) {
+    // The answer has reported `link` as unknown, so the requester would need another round for its
+    // limit. This member can still decide on that limit by itself.
+    const Duration remaining_time = query->request.deadline - loop_.now();
+    if (needs_lookup && query->get_message().has_limit_request() && link->is_edge() &&
+        remaining_time > 0s && probes_.is_available(link->id)) {
+      wire::LookupRequest lookup = make_lookup_request(query->request);
+      lookup.set_timeout_ms(to_milliseconds(std::min(remaining_time, query->idle_timeout) * 3 / 4));
+      probes_.request_lookup(link->id, std::move(lookup), remaining_time,
+                             std::bind_front(&QueryResponder::handle_response, this, query, link));
+    }
+    return;
+  }
   query->progress_time = loop_.now();
   if (!needs_lookup) {
     static auto& pruned = get_counter("lookups_pruned_total", "Lookups that a summary replaced.");
@@ -326,6 +373,11 @@ void QueryResponder::handle_response(const std::shared_ptr<PendingQuery>& query,
   if (!response || !place_limits_ || !query->get_message().has_limit_request()) {
     return finish_link(*query, link, std::move(response));
   }
+  if (link->kind == wire::LINK_KIND_CUSTOMER && link->owner_asn == query->request.origin) {
+    query->self = query;
+    query->customer_responses.emplace_back(link, *response);
+    return finish_link(*query, link, std::move(response));
+  }
   const auto result = std::make_shared<wire::LookupResponse>(std::move(*response));
   const auto finish = [this, &pending = *query, link, result] {
     finish_link(pending, link, *result);
@@ -367,7 +419,8 @@ void QueryResponder::finish_link(PendingQuery& query, const Link* link,
     add_failed_link(query, *link, response.error().code);
     if (!query.reply) return;
   }
-  if (query.pending_links.empty()) send_answer(query);
+  if (!query.pending_links.empty()) return;
+  query.place_customer_limits(loop_, place_limits_, [this, &query] { send_answer(query); });
 }
 
 // The origin would discard an answer with too many unknown samples, as from a hub whose probe

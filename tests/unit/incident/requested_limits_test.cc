@@ -249,6 +249,50 @@ TEST_F(RequestedLimitTest, MalformedRequestIsCountedAndIgnored) {
   }
 }
 
+// No other member answers, so only the victim's own member can place these limits.
+class OwnCustomerLimitTest : public IncidentTest {
+ protected:
+  OwnCustomerLimitTest() { has_second_victim_link_ = true; }
+
+  void run_first_query(const Path& path) {
+    add_flow(path, 2000);
+    run_for(3s);
+    network_.set_interceptor([](const NodeId& sender, const NodeId& receiver, wire::Envelope&) {
+      return sender.asn == receiver.asn;
+    });
+    ASSERT_TRUE(submit_alert(make_alert()));
+    run_for(30ms);
+  }
+
+  inline static const Path kLoop = {"a-edge", "a-victim", "a-victim2", "a-victim"};
+};
+
+TEST_F(OwnCustomerLimitTest, EntryIsLimitedBeforeTheRoundEnds) {
+  start_alliance();
+  run_first_query({"a-victim2", "a-victim"});
+  EXPECT_EQ(get_limited_links(), Names{"a-victim2"});
+}
+
+TEST_F(OwnCustomerLimitTest, LinkThatReturnsThePacketsIsNotLimited) {
+  start_alliance();
+  run_first_query(kLoop);
+  EXPECT_EQ(get_limited_links(), Names{"a-edge"});
+}
+
+TEST_F(OwnCustomerLimitTest, UnprobedLinkMayHideAnEarlierArrival) {
+  unprobed_ends_ = {"a-edge@a"};
+  start_alliance();
+  run_first_query(kLoop);
+  EXPECT_THAT(get_limited_links(), IsEmpty());
+}
+
+TEST_F(OwnCustomerLimitTest, FailedProbeMayHideAnEarlierArrival) {
+  start_alliance();
+  kill_probe("a-edge@a");
+  run_first_query(kLoop);
+  EXPECT_THAT(get_limited_links(), IsEmpty());
+}
+
 TEST_F(IncidentTest, QueryWithMalformedLimitRequestIsStillAnswered) {
   start_alliance();
   edit_answers(

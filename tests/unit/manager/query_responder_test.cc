@@ -304,17 +304,67 @@ TEST_F(QueryResponderTest, FirstRoundSurveysCauseFourSummariesPerSecond) {
 }
 
 TEST_F(QueryResponderTest, ForwardedQueryDefersASummaryOnlyIfTheLastOneCoversItsSamples) {
+  constexpr int kLinkCount = 5;
+  std::vector<Link> links;
+  for (int index = 0; index < kLinkCount; ++index) {
+    links.push_back({.id = {std::to_string(index)}, .probe = Endpoint{}});
+    links.back().probe_names = {kProbe.name};
+  }
+  probes_.set_links(links);
   forwards_on_match_ = is_first_round_ = true;
   for (const Duration sample_age : {0ms, 0ms, 500ms}) {
     start_query(sample_age, "10.1.0.1");
     loop_.run_for(100ms);
   }
-  EXPECT_EQ(summary_count_, 2);
+  EXPECT_EQ(summary_count_, 2 * kLinkCount);
   EXPECT_EQ(answers_.size(), 2);
   loop_.run_for(400ms);
-  EXPECT_EQ(summary_count_, 3);
+  EXPECT_EQ(summary_count_, 3 * kLinkCount);
   EXPECT_EQ(answers_.size(), 3);
   EXPECT_EQ(get_unreached_reason(), "");
+  EXPECT_EQ(lookup_count_, 0);
+}
+
+TEST_F(QueryResponderTest, ForwardedQueryNeedsNoSummaryAtAMemberWithFewLinks) {
+  forwards_on_match_ = is_first_round_ = true;
+  start_query(0s, "10.1.0.1");
+  loop_.run_for(3ms);  // One round trip to the probe.
+  EXPECT_EQ(answers_.size(), 1);
+  EXPECT_EQ(lookup_count_, 1);
+  EXPECT_EQ(summary_count_, 0);
+}
+
+TEST_F(QueryResponderTest, SummaryThatArrivesAfterTheAnswerStillPlacesTheLimit) {
+  std::vector<LinkId> placed_links;
+  QueryResponder responder(
+      loop_, probes_, [](Asn, const Prefix&) { return wire::EnforcementReport(); },
+      [&](const IncomingRequest&, const Link& link, const wire::LookupResponse&, const auto&) {
+        placed_links.push_back(link.id);
+        return false;
+      });
+  Transport& probe = network_.get_transport(kProbe);
+  wire::Envelope late_summary;
+  add_bucket(kVictim, 0s);
+  network_.set_interceptor([&](const NodeId&, const NodeId&, wire::Envelope& message) {
+    if (!message.has_summary_response() || late_summary.has_summary_response()) return true;
+    late_summary = message;
+    return false;
+  });
+  auto request = std::make_shared<wire::Request>();
+  const Sample sample{build_digest_input({.destination = kVictim}), loop_.now()};
+  wire::Query& query = *request->mutable_query();
+  *query.mutable_samples() = encode_sample_batch({&sample, 1}, loop_.now(), 1s, 0s);
+  *query.mutable_watch()->mutable_filter() = to_wire(TrafficFilter{{kVictim, 32}});
+  query.mutable_limit_request();
+  responder.handle_query({kAsn, request, {loop_.now()}, loop_.now() + 3s},
+                         [&](const wire::Answer& answer) { answers_.push_back(answer.query()); });
+  loop_.run_for(1500ms);
+  ASSERT_EQ(get_unreached_reason(), "probe_down");
+
+  probe.send(kManager, late_summary);
+  loop_.run_for(100ms);
+  EXPECT_EQ(placed_links, std::vector<LinkId>{{"edge"}});
+  EXPECT_EQ(answers_.size(), 1);
 }
 
 TEST_F(QueryResponderTest, OnlyQueryWithoutSamplesAcceptsAnEarlierSummary) {
