@@ -184,11 +184,17 @@ void EntryRecord::add_limited_entries(const LimitPlan& plan, const LeaseSet& lea
 
 // The filter of another driver's rule has no count yet, but the incident's filter does.
 void EntryRecord::add_hidden_rates(const CountFinder& find_count) {
+  const CountFinder find_sampled_count = [&, hidden = uncounted_links_](const DirectedLink& link) {
+    return hidden.contains(link) ? std::nullopt : find_count(link);
+  };
   std::erase_if(uncounted_links_, [&](const DirectedLink& link) {
-    const double pps = find_count(link).value_or(LinkCount{}).offered_pps;
+    const double counted_pps = find_count(link).value_or(LinkCount{}).offered_pps;
+    if (counted_pps <= 0) return false;
     const EntryRate rate = rates_.get_rate(link);
-    if (pps > rate.pps) rates_.add_hidden_entry(link, {pps, rate.first_entry_pps > 0 ? pps : 0});
-    return pps > 0;
+    // The other entries' means may include a time before the flood.
+    const double pps = rates_.convert_count(std::max(counted_pps, rate.pps), find_sampled_count);
+    if (pps != rate.pps) rates_.add_hidden_entry(link, {pps, rate.first_entry_pps > 0 ? pps : 0});
+    return true;
   });
 }
 
