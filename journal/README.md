@@ -43,6 +43,7 @@ at its time; [docs/](../docs/architecture.md) describes the present. A supersede
 - [incident-driver](incident-driver.md): Which replica drives, and how alerts merge. *Partly superseded.*
 - [aggregation](aggregation.md): When a prefix rule replaces host rules.
 - [incident-latency](incident-latency.md): The floor of the time to limit, and what approaches it. *Partly superseded.*
+- [critical-path](critical-path.md): What the slowest limits wait for, at 40 networks and in a burst.
 - [round-latency](round-latency.md): Waits that added up to a missed deadline.
 - [early-naming](early-naming.md): Names before the survey ends.
 - [sequential-looks](sequential-looks.md): A quarter of the samples first, and the rest on demand.

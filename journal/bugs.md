@@ -47,6 +47,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 - [Clients behind a queue of seconds were named and limited](bug-queued-acks-look-like-a-flood.md)
 - [A member or probe with a round trip of seconds was never named or limited](bug-slow-member-is-never-limited.md)
 - [A slow probe on an idle link of the victim's member delayed every entry](bug-idle-slow-probe-delays-entries.md)
+- [A probe that was late once delayed a limit by two rounds](bug-limits-after-a-late-probe.md)
 - [`bifrost trace --time any` reported expired packets as not seen](bug-any-time-trace-hides-expiry.md)
 - [A trace with a wrong clock reported expired packets as not seen](bug-expired-packets-not-seen.md)
 - [A SYN proxy at the victim's member hid a flood](bug-filtered-flood-not-sampled.md)
@@ -188,6 +189,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 - [An earlier saturation lowered the class for retransmissions](bug-earlier-saturation-lowers-class-rate.md)
 - [A minute after a mirror's backlog, a rule passed the whole flood](bug-expired-silence-inflates-capacity.md)
 - [A wider incident's first shares omitted what another incident dropped](bug-first-shares-omit-other-incidents-drops.md)
+- [An entry that was limited before it was named had too high a share](bug-hidden-entry-share.md)
 - [A flood that matched two leases was counted twice](bug-flood-counted-by-two-leases.md)
 - [A growing flood made its victim look saturated](bug-growing-flood-saturates-victim.md)
 - [The inbound rate included what own rules drop](bug-inbound-rate-includes-drops.md)
