@@ -10,6 +10,8 @@ flood read 0 with spikes of 4 to 10 times its rate.
 **Fix:** All of IPFIX's time elements are read. `FlowHistory` recognizes a flow's next record by its key and start time, subtracts totals, and takes the
 time since the previous record. For a flow that it has not seen or has forgotten, it uses the active timeout that the others show. `ExportActivity`
 learns an exporter's expiry period, over which its short flows are spread. A first version took any pause for a period, and read a ninth of the rate after an outage.
+A tester found three more regressions: one long flow's active timeout was taken for a period, a session's last flow record froze its covered time, and totals with only
+relative times were subtracted from those of a separate flow. Such totals now count as deltas.
 
 **Cost:** 1 MiB for each exporter of flow records. Until a manager has seen two records of one flow, kept start times give too low a rate, and
 until the second expiry, the first gives a spike.

@@ -12,7 +12,10 @@ time-based forms of RFC 5477 too. Strict separation would lose a router that ann
 without data records announces for all. A fixed lifetime would lose routers that repeat options every 10 or 30 minutes, or after a number of datagrams,
 so the lifetime follows the observed interval. Clearing the rates when a sequence number falls was rejected, because reordering does that too.
 
-**Cost:** An IPFIX exporter must send templates and data from one port. A record that names no sampler has no rate while two samplers differ.
+A tester found two regressions of the first version: IPFIX templates from a separate port were lost, and a replaced sampler counted as a second one.
+
+**Cost:** An IPFIX exporter whose source port changes has no rates until it repeats its templates and options. A record that names no sampler has no rate while two samplers differ.
 An exporter that keeps its port and stops announcing keeps its rate for at least 90 s.
 
-**Tests:** `ExporterBehaviorTest`: `ReadsEachFormOfASamplingRate`, `SamplerZeroHasItsOwnRate`, `EachSourcePortHasItsOwnRate`, `RateExpiresAfterThreeOfItsIntervals`.
+**Tests:** `ExporterBehaviorTest`: `ReadsEachFormOfASamplingRate`, `SamplerZeroHasItsOwnRate`, `EachSourcePortHasItsOwnRate`,
+`NewSamplerReplacesTheOnlyOtherOne`, `PortWithoutDataRecordsDefinesTemplatesForTheOthers`, `RateExpiresAfterThreeOfItsIntervals`.

@@ -8,6 +8,7 @@ namespace bifrost {
 namespace {
 
 constexpr Duration kMinBurstGap = 1s;
+constexpr Duration kMaxBurstDuration = 3s;
 constexpr Duration kMaxExpiryJitter = 2s;
 // A Poisson process has such a gap once in 22,000 intervals.
 constexpr int kSilentIntervalCount = 10;
@@ -42,7 +43,10 @@ Duration ExportActivity::get_expiry_period() const {
       previous_period_ > 0s ? std::min(latest_period_, previous_period_) : latest_period_;
   const bool has_recurred = previous_period_ > 0s &&
                             std::chrono::abs(latest_period_ - previous_period_) <= kMaxExpiryJitter;
-  return last_flow_time_ - burst_start_ <= (has_recurred ? period / 2 : kMinBurstGap) ? period : 0s;
+  return last_flow_time_ - burst_start_ <=
+                 (has_recurred ? std::min(period / 2, kMaxBurstDuration) : kMinBurstGap)
+             ? period
+             : 0s;
 }
 
 bool ExportActivity::is_live(TimePoint now) const {
@@ -56,7 +60,7 @@ bool ExportActivity::may_be_live(TimePoint now) const {
 
 TimePoint ExportActivity::get_covered_time() const {
   if (last_flow_time_ == TimePoint::min()) return last_time_;
-  return std::max(last_flow_time_ + kMinBurstGap, burst_start_ + get_expiry_period());
+  return std::max({last_time_, last_flow_time_ + kMinBurstGap, burst_start_ + get_expiry_period()});
 }
 
 }  // namespace bifrost

@@ -79,6 +79,10 @@ bool has_total_counts(const IpfixRecord& record) {
   return !record.has_element(kPacketDeltaCount);
 }
 
+bool has_absolute_times(const IpfixValues& values) {
+  return (values.end_ms | values.end_ntp_time | values.end_uptime_ms | values.end_s) != 0;
+}
+
 FlowIdentity build_flow_identity(const IpfixRecord& record, const SessionKey& key) {
   const IpfixValues& values = record.values;
   return {boost::hash_value(std::tie(
@@ -155,14 +159,15 @@ FlowDecoder::Domain& FlowDecoder::select_domain(const SessionKey& key, TimePoint
 }
 
 // RFC 3954 scopes a NetFlow template to the address, so that of another source port applies too.
+// That of IPFIX applies if its port is no exporting process with records of its own.
 FlowDecoder::Domain* FlowDecoder::find_template_domain(const SessionKey& key,
                                                        uint16_t template_id) {
   if (Domain& own = domains_.at(key); own.session.has_template(template_id)) return &own;
-  if (key.version != kNetflowVersion) return nullptr;
   Domain* latest = nullptr;
   for (auto& [other, domain] : domains_) {
     if (other.version == key.version && other.domain_id == key.domain_id &&
         domain.session.has_template(template_id) &&
+        (key.version == kNetflowVersion || !domain.has_data_records) &&
         (latest == nullptr || domain.use_index > latest->use_index)) {
       latest = &domain;
     }
@@ -189,6 +194,7 @@ Result<FlowDatagram> FlowDecoder::decode_message(ByteSpan datagram, SessionKey k
   const auto add_record = [&](const IpfixRecord& record) {
     ++record_count;
     if (record.is_option) return sampling_rates_.add_options(record);
+    domain.has_data_records = true;
     output.records.push_back(build_record(record, key, domain.timers, now));
     if (output.missing_element.empty()) output.missing_element = find_missing_element(record);
   };
@@ -223,7 +229,9 @@ FlowRecord FlowDecoder::build_record(const IpfixRecord& record, const SessionKey
                                         : build_flow_summary(record),
                     record.values.input_ifindex, sampling_rates_.resolve_rate(record),
                     record.values.direction == 1};
-  if (auto* flow = std::get_if<FlowSummary>(&output.content))
+  // With only relative times, a flow's next record cannot be told from the first of a new flow.
+  auto* flow = std::get_if<FlowSummary>(&output.content);
+  if (flow != nullptr && (flow->duration == 0s || has_absolute_times(record.values)))
     history_.reduce_to_interval(build_flow_identity(record, key), now, timers, *flow);
   return output;
 }

@@ -36,6 +36,7 @@ class FlowDecoder {
     IpfixSession session;
     DomainTimers timers;
     uint64_t use_index = 0;
+    bool has_data_records = false;
   };
 
   Domain& select_domain(const SessionKey& key, TimePoint now);

@@ -17,6 +17,7 @@ constexpr uint32_t kMaxSequenceGap = 1 << 16;
 constexpr uint32_t kSflowInternalIfindex = 0x3fffffff;
 constexpr std::string_view kNoInterface = "no_interface";
 constexpr std::string_view kNoSamplingRate = "no_sampling_rate";
+constexpr Duration kMaxShortFlowDuration = 2s;
 constexpr Duration kSilenceTimeout = ExportActivity::kSilenceTimeout;
 
 void count_datagram(const std::string& outcome) {
@@ -53,12 +54,20 @@ void warn_about_header(const IpAddress& address, SkipReason reason) {
 }
 
 void check_sequence(const IpAddress& address, const FlowDatagram& datagram, bool is_duplicate,
-                    ExportSession& session) {
+                    const SessionKey& key, ExportSessions& sessions) {
+  ExportSession& session = sessions.at(key);
   const uint32_t gap =
       datagram.sequence_number - session.next_sequence_number.value_or(datagram.sequence_number);
   if (is_duplicate && gap >= kMaxSequenceGap) return;
+  // One sequence may run through several source ports.
+  const auto precedes_datagram = [&](const ExportSessions::value_type& other) {
+    return other.first.version == key.version && other.first.domain_id == key.domain_id &&
+           other.second.next_sequence_number == datagram.sequence_number;
+  };
+  const bool has_loss =
+      gap > 0 && gap < kMaxSequenceGap && std::ranges::none_of(sessions, precedes_datagram);
   session.next_sequence_number = datagram.next_sequence_number;
-  if (gap == 0 || gap >= kMaxSequenceGap) return;
+  if (!has_loss) return;
   get_counter("flow_sequence_gaps_total", "Times that flow datagrams were lost or reordered.")
       .Increment();
   record_warning("flow_loss",
@@ -140,13 +149,16 @@ Result<> FlowReceiver::decode_datagram(const Endpoint& sender, ByteSpan bytes) {
   ExportSession& session = select_session(exporter, key);
   const bool is_duplicate =
       !datagram.records.empty() && !exporter.duplicates.add_datagram(bytes, now);
-  check_sequence(address, datagram, is_duplicate, session);
+  check_sequence(address, datagram, is_duplicate, key, exporter.sessions);
   if (is_usable(datagram, is_sflow, exporter.config)) {
     if (!is_live(exporter)) exporter.live_start = now;
-    const bool has_flows = std::ranges::any_of(datagram.records, [](const FlowRecord& record) {
-      return std::holds_alternative<FlowSummary>(record.content);
-    });
-    session.activity.record_datagram(now, has_flows);
+    // A long flow's records are periodic by the active timeout, however the cache expires.
+    const bool has_short_flows =
+        std::ranges::any_of(datagram.records, [](const FlowRecord& record) {
+          const auto* flow = std::get_if<FlowSummary>(&record.content);
+          return flow != nullptr && flow->duration <= kMaxShortFlowDuration;
+        });
+    session.activity.record_datagram(now, has_short_flows);
   }
   if (is_duplicate) {
     count_datagram("duplicate");

@@ -31,7 +31,7 @@ bool LinkCoverage::accept_record(const SessionKey& session, const FlowRecord& re
       session.version == kSflowVersion
           ? 0
           : (header != nullptr ? 1 : 3) + size_t{session.version != kIpfixVersion};
-  auto& times = format_times_[size_t{is_ipv6}];
+  auto& times = format_times_[{record.input_ifindex, is_ipv6}];
   const auto is_recent = [&](const std::optional<TimePoint>& time) {
     return time > now - ExportActivity::kSilenceTimeout;
   };

@@ -23,7 +23,7 @@ class LinkCoverage {
  public:
   explicit LinkCoverage(TimePoint now) : start_time_(now) {}
 
-  // Returns false if a preferred protocol also reports the link's packets of that address family.
+  // Returns false if a preferred protocol also reports that interface and address family.
   bool accept_record(const SessionKey& session, const FlowRecord& record, TimePoint now);
   void reject_record() { ++rejected_count_; }
   // Call periodically.
@@ -43,8 +43,9 @@ class LinkCoverage {
   static constexpr size_t kFormatCount = 5;
 
   std::set<SessionKey> sessions_;  // Those that have reported the link.
-  // By address family, and by format in order of preference.
-  std::array<std::array<std::optional<TimePoint>, kFormatCount>, 2> format_times_;
+  // By ifIndex and whether it is IPv6, and then by format in order of preference.
+  std::map<std::pair<uint32_t, bool>, std::array<std::optional<TimePoint>, kFormatCount>>
+      format_times_;
   TimePoint accept_time_ = TimePoint::min();
   uint64_t rejected_count_ = 0;  // Since `accept_time_`.
   bool is_covered_ = true;

@@ -71,7 +71,13 @@ void SamplingRates::store_rate(Scope scope, uint64_t id, uint32_t rate, uint64_t
     Announcement& stored =
         announcements_.try_emplace(key, Announcement{rate, source_port_, sampler_id, 0, now_})
             .first->second;
-    if (stored.sampler_id != sampler_id && stored.rate != rate) stored.conflict_time = now_;
+    if (stored.sampler_id != sampler_id && stored.rate != rate) {
+      // Concurrent samplers alternate. After a single change, one has replaced the other.
+      if (std::exchange(stored.change_time, now_) > now_ - stored.get_lifetime() ||
+          stored.datagram_index == datagram_index_) {
+        stored.conflict_time = now_;
+      }
+    }
     stored.max_interval = std::clamp(now_ - std::exchange(stored.last_time, now_),
                                      stored.max_interval, kDefaultOptionsInterval);
     stored.rate = rate;

@@ -38,6 +38,7 @@ class SamplingRates {
     TimePoint first_time;
     TimePoint last_time = first_time;
     Duration max_interval{};
+    TimePoint change_time = TimePoint::min();    // When another sampler last changed the rate.
     TimePoint conflict_time = TimePoint::min();  // When two samplers last had different rates.
 
     Duration get_lifetime() const;

@@ -1,10 +1,12 @@
 // The rates of a link under the templates, timers and faults of real exporters.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <ctime>
 
 #include "common/recent_warnings.h"
 #include "flow/flow_collector.h"
+#include "tests/support/counter_watcher.h"
 #include "tests/support/flow_export.h"
 #include "tests/support/simulated_loop.h"
 #include "tests/support/test_roster.h"
@@ -53,7 +55,7 @@ class ExporterBehaviorTest : public testing::Test {
   void start_collector() {
     FlowConfig config;
     config.exporters[*parse_address("192.0.2.1")] = {
-        {{1, LinkId{"a"}}, {2, LinkId{"b"}}}, {}, kConfiguredRate};
+        {{1, LinkId{"a"}}, {2, LinkId{"b"}}, {3, LinkId{"a"}}}, {}, kConfiguredRate};
     collector_.emplace(
         loop_, roster_,
         FlowCollectorOptions{
@@ -163,11 +165,34 @@ TEST_F(ExporterBehaviorTest, ReadsEachFormOfASamplingRate) {
 }
 
 TEST_F(ExporterBehaviorTest, SamplerZeroHasItsOwnRate) {
-  send_options({{kSamplerId, {0}}, {kSamplingInterval, {100}}});
-  send_options({{kSamplerId, {1}}, {kSamplingInterval, {2000}}});
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    send_options({{kSamplerId, {0}}, {kSamplingInterval, {100}}});
+    send_options({{kSamplerId, {1}}, {kSamplingInterval, {2000}}});
+  }
   EXPECT_NEAR(measure_sampling_rate({{kSamplerId, {0}}}), 100, 10);
   // A record that names no sampler may be of either.
   EXPECT_NEAR(measure_sampling_rate(), kConfiguredRate, 1);
+}
+
+TEST_F(ExporterBehaviorTest, NewSamplerReplacesTheOnlyOtherOne) {
+  for (const uint32_t sampler_id : {1, 2}) {
+    send_options({{kSamplerId, {sampler_id}}, {kSamplingInterval, {1000 / sampler_id}}});
+    EXPECT_NEAR(measure_sampling_rate(), 1000. / sampler_id, 50);
+  }
+}
+
+TEST_F(ExporterBehaviorTest, PortWithoutDataRecordsDefinesTemplatesForTheOthers) {
+  const CounterWatcher gaps("flow_sequence_gaps_total");
+  uint32_t sequence_number = 0;
+  run_export(6s, [&] {
+    source_port_ = 5000;
+    send_datagram(encode_ipfix(encode_set(2, encode_flow_template()), 0, sequence_number));
+    source_port_ = 5001;
+    const std::string record = encode_flow({.destination = filter_.destination.address}, 1, 1);
+    send_datagram(encode_ipfix(encode_set(256, record), 0, sequence_number++));
+  });
+  EXPECT_NEAR(get_pps(), 1000, 100);
+  EXPECT_EQ(gaps.get_increase(), 0);
 }
 
 TEST_F(ExporterBehaviorTest, EachSourcePortHasItsOwnRate) {
@@ -264,6 +289,30 @@ TEST_F(ExporterBehaviorTest, PeriodicCacheExpiryGivesASteadyRate) {
   }
 }
 
+TEST_F(ExporterBehaviorTest, ActiveTimeoutOfALongFlowIsNoExpiryPeriod) {
+  for (int index = 0; index < 4; ++index) {
+    loop_.run_for(30s);
+    send_flow({{kPacketDeltaCount, {30}}, {161, {30'000}}});
+  }
+  EXPECT_NEAR(measure_sampling_rate(), kConfiguredRate, 1);
+}
+
+TEST_F(ExporterBehaviorTest, RateIsCurrentAfterASessionsLastShortFlow) {
+  send_flow({{kInputInterface, {2}}});
+  EXPECT_NEAR(measure_sampling_rate({{161, {2500}}}), kConfiguredRate, 1);
+}
+
+TEST_F(ExporterBehaviorTest, TotalsWithOnlyRelativeTimesAreOfSeparateFlows) {
+  export_long_flows(25s, [](uint64_t /*record_count*/, uint64_t /*now_ms*/) -> Elements {
+    return {{kPacketDeltaCount, {.size = 0}},
+            {kPacketTotalCount, {100}},
+            {kOctetTotalCount, {10'000}},
+            {158, {10'000'000}},
+            {159, {0}}};
+  });
+  EXPECT_NEAR(get_pps(), 1e5, 1.5e4);
+}
+
 TEST_F(ExporterBehaviorTest, RepeatedSynAcksAreNoConnection) {
   filter_.vector = wire::VECTOR_TCP_SYN_ACK;
   const auto measure_pps = [&](uint8_t flags, uint16_t source_port, uint32_t byte_count) {
@@ -292,6 +341,26 @@ TEST_F(ExporterBehaviorTest, LinkWithTwoProtocolsCountsOnce) {
   EXPECT_NEAR(get_pps("b"), 1000, 100);
   run_export(16s, [&] { send_flow(); });
   EXPECT_NEAR(get_pps("a"), 1000, 100);
+}
+
+TEST_F(ExporterBehaviorTest, MembersOfALagMayUseDifferentProtocols) {
+  run_export(6s, [&] {
+    send_datagram(encode_headers(1));
+    send_flow({{kInputInterface, {3}}});
+  });
+  EXPECT_NEAR(get_pps(), 2000, 200);
+}
+
+TEST_F(ExporterBehaviorTest, KnownIssueLagCountsTwiceUnderItsOwnIndexInASecondProtocol) {
+  run_export(6s, [&] {
+    const PacketSpec packet{.destination = filter_.destination.address};
+    send_datagram(encode_headers(1));
+    send_datagram(encode_netflow(
+        encode_set(0, encode_flow_template()) + encode_set(256, encode_flow(packet, 1, 3)), 0,
+        sequence_numbers_[source_port_]++));
+  });
+  const double pps = get_pps();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(pps, 1000, 100), "pps");
 }
 
 TEST_F(ExporterBehaviorTest, DuplicatedDatagramCountsOnce) {
