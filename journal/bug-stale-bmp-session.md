@@ -7,9 +7,12 @@
 **Cause:** A replica answered each of the other's publications with its own table under a newer time, and never noticed that its session was dead.
 
 **Fix:** A replica publishes only after its own session's changes. If another's table still differs 10 s later, it closes the session, and the router sends its current table.
-TCP keepalives end a dead session after 8 s, before the 10 s after which an interrupted transfer would count as complete. The changes of a session's last second, which were lost, are published too.
+TCP keepalives end a dead session after 8 s, before the 10 s after which an interrupted transfer would count as complete.
 Answering after an acknowledged keepalive was rejected: the router's data may still await a retransmission.
 
-**Cost:** One keepalive a second per idle session. Replicas with different filters each make the router send its table every 10 minutes.
+**Failed attempt:** A session that ended also published its last second's changes. A tester showed that a paused replica then replaced the current table with its stale one, and that
+a Peer Down before a Termination withdrew all prefixes. That part is undone, so those changes await the next session. With a fixed 10 minutes between refreshes, a second conflict lasted that long.
 
-**Tests:** `BmpStationTest.SilentSessionDoesNotReplaceAnotherReplicasPublication`, `PublishesTheLastChangeOfASessionThatEnds`. The keepalive and the closing have no test.
+**Cost:** One keepalive a second per idle session. Replicas with different filters each make the router send its table again, at intervals that double up to 10 minutes.
+
+**Tests:** `BmpStationTest.SilentSessionDoesNotReplaceAnotherReplicasPublication`, `EndedSessionDoesNotReplaceAnotherReplicasPublication`. The keepalive and the closing have no test.

@@ -16,8 +16,9 @@ constexpr Duration kRetentionTimeout = 10s;
 constexpr Duration kBmpKeepaliveTimeout = 8s;
 // A change reaches the replicas at different times.
 constexpr Duration kTableComparisonDelay = 10s;
-// Bounds the router's load if the replicas' tables always differ, as with different filters.
-constexpr Duration kMinTableRefreshInterval = 10min;
+// The interval doubles while conflicts recur. That bounds the router's load if the replicas' tables
+// always differ, as with different filters.
+constexpr Duration kMaxTableRefreshInterval = 10min;
 
 std::string format_bmp_source(const IpAddress& router) {
   return fmt::format("{}{}", kBmpSourcePrefix, router);
@@ -107,7 +108,6 @@ void BmpStation::accept_connection(std::unique_ptr<TcpStream> stream) {
   const Publication* published = exchange_.find_own_publication(router.source);
   router.session.emplace(get_filter(),
                          published ? join_chunks(published->chunks) : std::vector<Prefix>());
-  router.final_prefixes.reset();
   router.stream = std::move(stream);
   router.stream->enable_keepalive(kBmpKeepaliveTimeout);
   router.stream->start(
@@ -156,8 +156,6 @@ void BmpStation::close_connection(Router& router, std::string_view cause) {
               fmt::format("router {} has no BMP session, so its published prefixes are not "
                           "updated here: {}",
                           router.address, cause));
-  if (router.session && !router.task.is_idle())
-    router.final_prefixes = router.session->list_prefixes();
   router.retention_timer.cancel();
   router.comparison_timer.cancel();
   router.session.reset();
@@ -166,7 +164,8 @@ void BmpStation::close_connection(Router& router, std::string_view cause) {
 }
 
 void BmpStation::start_publication(Router& router, std::function<void()> on_done) {
-  if (!router.session && !router.final_prefixes) return on_done();
+  // The table of a session that has ended may be older than the latest publication.
+  if (!router.session) return on_done();
   const auto chunks = std::make_shared<ChunkList>();
   const Publication* published = exchange_.find_own_publication(router.source);
   // A publication may have arrived since the connection, for example after the loss of a disk.
@@ -174,8 +173,7 @@ void BmpStation::start_publication(Router& router, std::function<void()> on_done
       published->content.manager() != exchange_.get_local_node().name) {
     *chunks = published->chunks;
   }
-  const auto prefixes = std::make_shared<std::vector<Prefix>>(
-      router.session ? router.session->list_prefixes() : *std::exchange(router.final_prefixes, {}));
+  const auto prefixes = std::make_shared<std::vector<Prefix>>(router.session->list_prefixes());
   run_in_background_(
       [chunks, prefixes] {
         std::vector<Prefix> united;
@@ -217,7 +215,11 @@ void BmpStation::refresh_conflicting_table(Router& router) {
       join_chunks(published->chunks) == router.session->list_prefixes()) {
     return;
   }
-  router.next_refresh_time = loop_.now() + kMinTableRefreshInterval;
+  const bool is_recurring = loop_.now() < router.next_refresh_time + kMaxTableRefreshInterval;
+  router.refresh_interval = is_recurring
+                                ? std::min(2 * router.refresh_interval, kMaxTableRefreshInterval)
+                                : kTableComparisonDelay;
+  router.next_refresh_time = loop_.now() + router.refresh_interval;
   close_connection(router,
                    fmt::format("its table differs from the one that manager {} has published",
                                published->content.manager()));

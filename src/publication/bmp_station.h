@@ -39,10 +39,9 @@ class BmpStation {
     std::optional<BmpSession> session;
     Timer retention_timer;
     bool is_retaining = false;
-    // The table of a session that has ended before its last change was published.
-    std::optional<std::vector<Prefix>> final_prefixes;
     Timer comparison_timer;
     TimePoint next_refresh_time = TimePoint::min();
+    Duration refresh_interval{};
     CoalescingTask task;
   };
 
