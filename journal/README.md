@@ -87,6 +87,7 @@ at its time; [docs/](../docs/architecture.md) describes the present. A supersede
 - [ingest-selection](ingest-selection.md): Part 5: samples and handshakes by columns.
 - [capture-overload](capture-overload.md): An overloaded capture thread.
 - [probe-links](probe-links.md): Many links on one probe.
+- [probe-incident-load](probe-incident-load.md): Many incidents on a probe with many links.
 - [uncertain-flows](uncertain-flows.md): Merged packets and pseudowires under default settings.
 - [xdp-input](xdp-input.md): Capture at line rate.
 - [probe-throughput](probe-throughput.md): 45 Mpps through a real probe.

@@ -512,6 +512,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 - [One upload blocks a manager with many prefixes](bug-upload-blocks-manager.md)
 - [Concurrent uploads exceed 256 MiB](bug-upload-memory.md)
 - [One member stalls another's probes for all victims](bug-watches-stall-probe.md)
+- [Twenty incidents, or one upload, saturated a probe with 512 links](bug-incidents-saturate-probe-with-many-links.md)
 - [A webhook's token crossed the network unencrypted](bug-webhook-token-unencrypted.md)
 - [An exchange's member export could stop a manager](bug-ixf-file-stops-manager.md)
 

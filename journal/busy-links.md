@@ -44,6 +44,7 @@ Only the table of the victim's own link makes a sample forgotten. Anyone can fil
 | `victim_internal_acks_45m` | 58, 63, 62 | 33, 32, 35 | Its `link_rate_pps` is 45 million, so the budget now admits every forged flow |
 
 The host counter now collects 32,768 cell indexes before it adds them, so that eight counts share a cache miss. That raised `probe_2m` from 63, 62 and 61 to 71, 72 and 67 (alternately, on a loaded host).
+On a busier one, the runs ranged from 42 to 62 and showed no difference.
 In `victim_internal_acks_45m`, the flow table's inserts take over half of the pipeline's time. Only a smaller budget, which forgets flows, would avoid them.
 
 A victim's probe in the lab, with 1 Mpps in each direction, peaked at these resident sizes (one run of about 60 s each). An independent tester (a model) measured 735 MB before, in the first case.
