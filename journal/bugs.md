@@ -213,7 +213,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 ## Leases and enforcers
 
 - [A blackholed victim's clients keep a plain SYN rule](bug-blackholed-victim-keeps-rule.md)
-- [Under overload, a rule can outlast its close](bug-overload-leaves-rule-after-close.md)
+- [Under overload, a lease that the victim has not learned of lapses or outlasts its close](bug-unreported-lease-under-overload.md)
 - [Ordinary clients ended the limit of an ACK flood](bug-connected-clients-end-limit.md)
 - [The default lowest rate exceeds the promised margin](bug-default-min-rate.md)
 - [A lease that a driver discovered stayed for another 65 s](bug-discovered-lease-lingers.md)

@@ -142,6 +142,15 @@ TEST_F(UnreportedLeaseTest, IsFoundAndRenewedWhileItsMemberRefusesSamplesInALarg
   expect_limits_throughout({"b-edge", "c-edge"}, 70s);
 }
 
+TEST_F(UnreportedLeaseTest, KnownIssueLapsesWhileItsMemberIsNeitherSampledNorPolled) {
+  start_unreported_lease();
+  overloaded_asn_ = get_asn('c');
+  refuse_whole_requests([](const wire::Request& request) { return request.has_query(); });
+  run_for(kDefaultLeaseLifetime + 1s);
+  const bool is_limited = get_limited_links().contains("c-edge");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_limited), "is_limited");
+}
+
 TEST_F(UnreportedLeaseTest, KnownIssueRefusedCloseLeavesItsRule) {
   start_unreported_lease();
   refuse_requests([](const wire::Order& order) { return order.target_asn() == 0; });
