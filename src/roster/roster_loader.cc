@@ -339,7 +339,7 @@ void RosterLoader::receive_roster(std::string text, const NodeId& sender,
                                   std::function<void()> on_done) {
   const auto roster = std::make_shared<Result<SignedRoster>>();
   run_read_(
-      [this, roster, sender, text = std::move(text), trust = installed_.trust] {
+      [roster, sender, text = std::move(text), trust = installed_.trust] {
         *roster = parse_verified_roster(text, to_string(sender), trust);
       },
       [this, roster, trust = installed_.trust, on_done = std::move(on_done)] {

@@ -192,9 +192,8 @@ class MixedScheduleGenerator {
       case 6:
         add_flow("reflection", draw_reflection_flood());
         if (random_.draw_chance(0.5)) {
-          add_flow(
-              "side", draw_plain_flood(),
-              {{"vector", random_.draw_choice({"icmp", "fragment", "tcp_rst"})}, {"pps", 300}});
+          const char* vector = random_.draw_choice({"icmp", "fragment", "tcp_rst"});
+          add_flow("side", draw_plain_flood(), {{"vector", vector}, {"pps", 300}});
         }
         names_vector_ = false;
         break;
