@@ -34,7 +34,6 @@ class XdpRingSet::View final : public FrameRing {
  public:
   View(std::shared_ptr<XdpRingSet> rings, size_t cpu, size_t reader_index)
       : rings_(std::move(rings)),
-        cpu_(cpu),
         reader_index_(reader_index),
         state_(rings_->states_.get()[cpu]),
         read_(rings_->read_states_[cpu]) {}
@@ -114,7 +113,6 @@ class XdpRingSet::View final : public FrameRing {
   }
 
   const std::shared_ptr<XdpRingSet> rings_;
-  const size_t cpu_;
   const size_t reader_index_;
   XdpRingState& state_;
   ReadState& read_;
