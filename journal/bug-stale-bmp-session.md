@@ -13,6 +13,8 @@ Answering after an acknowledged keepalive was rejected: the router's data may st
 **Failed attempt:** A session that ended also published its last second's changes. A tester showed that a paused replica then replaced the current table with its stale one, and that
 a Peer Down before a Termination withdrew all prefixes. That part is undone, so those changes await the next session. With a fixed 10 minutes between refreshes, a second conflict lasted that long.
 
+**Left:** A replica that resumes can still publish before it reads its session's end. In the tester's two pauses, the table was then wrong for 0 and 21 s (20 and 59 s before the undoing; 0 s before the fix).
+
 **Cost:** One keepalive a second per idle session. Replicas with different filters each make the router send its table again, at intervals that double up to 10 minutes.
 
 **Tests:** `BmpStationTest.SilentSessionDoesNotReplaceAnotherReplicasPublication`, `EndedSessionDoesNotReplaceAnotherReplicasPublication`. The keepalive and the closing have no test.
