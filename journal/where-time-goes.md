@@ -2,6 +2,7 @@
 
 `bifrost-lab run` and `check` print these figures for any scenario with several alerts. The lab reads each process's CPU clock and
 run-queue delay every 250 ms, and its preloaded library times each `send` and `fsync`. One run per column.
+[critical-path](critical-path.md) has later tables for the burst with 5,000 probes and for 40 networks.
 
 | Scenario | Hardware | `bifrost-lab generate --networks 1000 --shared-probes --gated` and |
 |---|---|---|
