@@ -58,7 +58,7 @@ Matching took 54% of the probe's time, and hashing 5%. A bitmap of such a filter
 ## The lookup budget
 
 The manual promised 5.5 MB per probe in 5 s, but the budget was per link. One such budget per probe would admit 17 batches of 65 kB a second, so a hub could not serve 1,000 incidents in 10 s. The links of a probe now share
-the sum of their budgets, a message is charged once, and the manual says so.
+the sum of their budgets, and a message is charged once. The promise stays, and the excess is a known issue.
 
 ## What stands in the way
 
@@ -66,3 +66,10 @@ An incident's first round needs about 1,500 requests to this probe. At an estima
 356,000). No function has over 6% of that profile. Consecutive requests go to different links, so each finds that link's tables, maps and recorders outside the cache. The manager is 70% busy too.
 
 The next step is fewer requests: one sample request for all links of a probe, and no watch on a link without the victim's traffic. Both change the protocol or the answers.
+
+## Two regressions of the window
+
+A tester (a model) found both, on probes with many links and round trips of 0.4 to 1.2 s.
+
+- Rounds do not await a slow probe, so its queue grew without bound, and stale requests hid a new entry for over 40 s. Waiting requests now expire (`LaterRoundsExpireBeforeFirstRounds`).
+- A fixed window left a distant probe idle: 60 alerts on 256 links at 0.8 s took 14 s, against 3.7 s without a window. It now grows with the shortest round trip (`WindowFollowsTheShortestRoundTrip`).

@@ -231,6 +231,8 @@ void ProbePool::call_probe(const ProbedLink& target, wire::SampleRequest request
         });
   };
   if (queue == nullptr) return start(false);
+  queue->record_round_trip(
+      connections_.get_peer_status(target.probe_name).value_or(PeerStatus{}).round_trip);
   if (is_source_call) return queue->submit_source_call(timeout, std::move(start));
   queue->submit_call(*destination, connections_.count_links(target.probe_name), std::move(start));
 }

@@ -6,13 +6,25 @@
 
 namespace bifrost {
 
+void SampleCallQueue::record_round_trip(Duration round_trip) {
+  if (round_trip <= Duration::zero()) return;
+  if (min_round_trip_ == Duration::zero() || round_trip < min_round_trip_)
+    min_round_trip_ = round_trip;
+}
+
+size_t SampleCallQueue::get_window_size() const {
+  return kMaxRunningCallCount *
+         std::clamp<int64_t>(min_round_trip_ / kWindowDuration, 1, kMaxWindowCount);
+}
+
 void SampleCallQueue::submit_call(const Prefix& destination, size_t link_count, Start start) {
   const TimePoint now = clock_.now();
   erase_expired_entries(destinations_, now, min_destination_expiry_);
   Destination& entry = destinations_[destination];
   entry.expiry = now + kDestinationLifetime;
   const bool is_first = entry.call_count++ < kFirstCallsPerLink * link_count;
-  add_call(is_first ? kFirstRound : kLaterRound, {std::move(start)});
+  add_call(is_first ? kFirstRound : kLaterRound,
+           {std::move(start), now + (is_first ? kFirstRoundTimeout : kLaterRoundTimeout)});
 }
 
 void SampleCallQueue::submit_source_call(Duration timeout, Start start) {
@@ -20,7 +32,7 @@ void SampleCallQueue::submit_source_call(Duration timeout, Start start) {
 }
 
 void SampleCallQueue::add_call(CallClass call_class, WaitingCall call) {
-  if (running_call_count_ == kMaxRunningCallCount)
+  if (running_call_count_ >= get_window_size())
     return waiting_calls_[call_class].push_back(std::move(call));
   ++running_call_count_;
   call.start(false);
@@ -32,11 +44,11 @@ void SampleCallQueue::finish_call() {
     calls.pop_front();
     start(is_expired);
   };
-  std::deque<WaitingCall>& source_calls = waiting_calls_[kSource];
-  while (!source_calls.empty() && source_calls.front().expiry < clock_.now())
-    start_first_call(source_calls, true);
+  for (std::deque<WaitingCall>& calls : waiting_calls_) {
+    while (!calls.empty() && calls.front().expiry < clock_.now()) start_first_call(calls, true);
+  }
   const auto calls = std::ranges::find_if_not(waiting_calls_, &std::deque<WaitingCall>::empty);
-  if (calls == waiting_calls_.end()) {
+  if (calls == waiting_calls_.end() || running_call_count_ > get_window_size()) {
     --running_call_count_;
     return;
   }

@@ -46,5 +46,25 @@ TEST_F(SampleCallQueueTest, SourceCallExpiresWithoutTakingATurn) {
   EXPECT_EQ(finish_calls(1), "-s");
 }
 
+TEST_F(SampleCallQueueTest, LaterRoundsExpireBeforeFirstRounds) {
+  submit_calls('1', SampleCallQueue::kMaxRunningCallCount);
+  for (const char* destination : {"10.0.0.1/32", "10.0.0.2/32", "10.0.0.2/32"}) {
+    queue_.submit_call(parse_prefix(destination).value(), 1,
+                       [this](bool is_expired) { started_ += is_expired ? '-' : 's'; });
+  }
+  loop_.run_for(11s);
+  EXPECT_EQ(finish_calls(1), "-s");
+  loop_.run_for(20s);
+  EXPECT_EQ(finish_calls(1), "-");
+}
+
+TEST_F(SampleCallQueueTest, WindowFollowsTheShortestRoundTrip) {
+  for (const Duration round_trip : {0ms, 300ms, 900ms}) queue_.record_round_trip(round_trip);
+  submit_calls('1', 4 * SampleCallQueue::kMaxRunningCallCount);
+  EXPECT_EQ(started_.size(), 3 * SampleCallQueue::kMaxRunningCallCount);
+  queue_.record_round_trip(1ms);
+  EXPECT_EQ(finish_calls(2 * SampleCallQueue::kMaxRunningCallCount + 1), "1");
+}
+
 }  // namespace
 }  // namespace bifrost
