@@ -60,3 +60,30 @@ The priorities and the table above are those before this change.
 
 In a first run with an empty compiler cache, the real-time steps took 912 s in all, of which the release system tests took 639 s. None of them failed, although other builds shared their CPUs
 for a part of that time. The run took 16 GiB of disk: 9.4 for ASan, 3.2 for the fuzzers and 2.6 for TSan.
+
+## Eight cores
+
+CI moved from 32 cores to 8, with a limit of 90 minutes. Its last run on 32 cores took 2,202 s. From that run's steps and the compile times below, the same
+script would have needed about 110 minutes on 8; that was not run.
+
+CPU seconds for `src/trace`, on a loaded machine, one run each:
+
+| Flags | GCC 12 | Clang 19 |
+|---|---|---|
+| Syntax only | 15 | 13 |
+| `-O2` | 42 | 34 |
+| TSan, `-O1` | 46 | 42 |
+| ASan and UBSan, `-O1` | 118 | 71; 79 with libFuzzer's counters |
+| The same with `-Og` (GCC) or `-O0` (Clang) | 73 | 31 |
+
+| Option | Result |
+|---|---|
+| **One Clang build for the ASan tests and the fuzzers** | 5,030 CPU s, in place of an estimated 7,600 and 2,800. It showed one generator whose result depended on the order of arguments |
+| Less optimization under ASan | Not built. `incident_test` already takes about 4,800 CPU s there |
+| Precompiled headers | Not built. Parsing is under a fifth of the ASan build |
+| **No unused test programs in the TSan build, and no fuzz objects outside the ASan build** | About 800 CPU s, by the release build's times |
+| **Ten workers for the system tests** | They mostly wait: 12 workers took 578 s, beside a load average of 20 |
+| **The CPU-bound system tests apart** | They failed under that load, and no others did |
+| **A share of the listed schedules and of two ASan programs, by the number of cores** | On 8 cores, three quarters of 9,000 and 5,300 CPU s. The families scaled that way before. All of them still run on 32 cores, and every unit test runs on the release build |
+
+The last row has a cost: CI on 8 cores can miss a schedule that fails, so a change of the protocol needs one run on 32.
