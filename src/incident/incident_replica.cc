@@ -38,6 +38,8 @@ constexpr Duration kMinSlowSchedulingDelay = 200ms;
 constexpr int kSlownessRatio = 4;
 // An idle standby gets CPU time at once, so only a failed takeover shows that it is no faster.
 constexpr Duration kFailedTakeoverBackoff = 60s;
+// If most members are down, every replica is impaired after its first round.
+constexpr Duration kImpairedTakeoverInterval = 10s;
 // A needless takeover repeats a round, whose cost grows with the alliance. So do these thresholds.
 constexpr Duration kPingMarginPerMember = 300us;
 constexpr Duration kSlowSchedulingDelayPerMember = 1ms;
@@ -163,7 +165,11 @@ bool IncidentReplica::has_healthy_remote_driver() const {
 }
 
 bool IncidentReplica::is_takeover_due() {
-  if (has_healthy_remote_driver() || loop_.now() < earliest_takeover_time_) {
+  const bool has_just_been_replaced = report_.is_impaired() && has_sent_costly_round() &&
+                                      has_recent_report() && is_driver_responsive() &&
+                                      loop_.now() < driver_start_time_ + kImpairedTakeoverInterval;
+  if (has_healthy_remote_driver() || has_just_been_replaced ||
+      loop_.now() < earliest_takeover_time_) {
     driverless_since_.reset();
     return false;
   }
