@@ -41,6 +41,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 - [A LAG's missing probe got the victim's own downloads limited](bug-lag-outage-limits-downloads.md)
 - [The counts of limited floods kept new floods unlimited](bug-counts-starve-first-rounds.md)
 - [Refused rounds were repeated without a backoff, and then lost their priority](bug-refused-rounds-repeat-without-backoff.md)
+- [An early limit hit a customer link that only returned the flood](bug-early-limit-on-returning-customer-link.md)
 - [Traces delayed an incident at a slow hub](bug-traces-delay-incident-at-slow-hub.md)
 - [An ended flood was never named if its round got `busy`](bug-busy-round-is-never-repeated.md)
 - [A busy manager answered "not seen" for a capture with a wrong clock](bug-busy-time-check-gives-not-seen.md)
@@ -348,6 +349,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Replicas, disks and restarts
 
+- [Impaired replicas replaced each other after every round](bug-impaired-replicas-alternate.md)
 - [A stalled disk blocked the replies to changes](bug-stalled-disk-blocks-replies.md)
 - [A retry at another replica left two results](bug-retry-at-other-replica-differs.md)
 - [An `ETag` from a faster clock replaced a later change](bug-skewed-etag-wins.md)
@@ -558,6 +560,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Tests and checkers
 
+- [A large lab's routers fell behind](bug-lab-router-backlog.md)
 - [A full disk failed CI, and the output did not say so](bug-full-disk-fails-ci.md)
 - [The XDP restart test depended on the time that a restart takes](bug-xdp-restart-test-timing.md)
 - [System tests that fail now and then](bug-intermittent-system-tests.md)

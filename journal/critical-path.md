@@ -26,7 +26,7 @@ A member with few links also asked each probe for a summary before the lookup. A
 |---|---|---|---|
 | Labels: hashes instead of trees, each field read once | `label_samples` on 4,096 synthetic samples of three vectors, three alternating runs | 5.9 to 7.5 ms | 2.2 to 3.3 ms |
 | The same, with fewer copies of the batch | The median "labelling" in the log at 40 networks, three runs each | 10.4 to 11.4 ms | 5.9 to 7.1 ms |
-| The victim's member decides on its customer links | Seed 4402, without a separate build: the longest time from an incident's second last rule to its last, among a run's two slowest incidents | 102 and 123 ms | 1 to 9 ms |
+| The victim's member decides on its customer links ([undone](bug-early-limit-on-returning-customer-link.md)) | Seed 4402, without a separate build: the longest time from an incident's second last rule to its last, among a run's two slowest incidents | 102 and 123 ms | 1 to 9 ms |
 | No summaries at a member with up to four links | 250 networks and 25 alerts on 8 cores, slowest limit, one run. The rest of the VM was idle only afterward, so this proves no gain | 1.4 s | 0.8 s |
 | The two fixes for a late probe | Unit tests only | | |
 

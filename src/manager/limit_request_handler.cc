@@ -81,7 +81,11 @@ bool LimitRequestHandler::place_limits(const IncomingRequest& request, const Lin
                    limits.error().message);
     return false;
   }
-  if (limits->empty() || may_return_samples(query, link, response)) return false;
+  // The victim may also return them on another of its links.
+  const bool may_be_victim_link =
+      request.origin == local_asn_ && link.kind == wire::LINK_KIND_CUSTOMER;
+  if (limits->empty() || may_be_victim_link || may_return_samples(query, link, response))
+    return false;
   if (is_ixp_port) limits->resize(1);  // The probe names only the peers of the largest flood.
 
   const wire::EnforcementReport report =

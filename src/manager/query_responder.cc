@@ -6,7 +6,6 @@
 #include "common/link_result.h"
 #include "common/metrics.h"
 #include "common/peer_table.h"
-#include "manager/first_arrival.h"
 #include "manager/lag_answers.h"
 #include "packet/sample_batch.h"
 #include "profile/flooding_peers.h"
@@ -165,31 +164,6 @@ struct QueryResponder::PendingQuery {
   Timer timer;
   Timer silence_timer;
   std::vector<Timer> placement_timers;
-  // Of the requester's own customer links. Their limits depend on the results of the other links.
-  std::vector<std::pair<const Link*, wire::LookupResponse>> customer_responses;
-  std::weak_ptr<PendingQuery> self;  // Set with `customer_responses`.
-
-  // Call when `answer` has every link's result. Calls `on_done` once, when the limits are placed or
-  // after kMaxPlacementWait.
-  void place_customer_limits(EventLoop& loop, const LimitPlacer& place_limits,
-                             std::function<void()> on_done) {
-    if (customer_responses.empty()) return on_done();
-    const auto pending_count = std::make_shared<int>(1);
-    const auto finish = [pending_count, on_done = std::move(on_done)] {
-      if (--*pending_count == 0) on_done();
-    };
-    for (const auto& [link, response] : std::exchange(customer_responses, {})) {
-      if (!is_first_arrival(get_message(), *links, answer, link->id)) continue;
-      ++*pending_count;
-      if (!place_limits(request, *link, response, [owner = self.lock(), finish] { finish(); }))
-        --*pending_count;
-    }
-    placement_timers.push_back(loop.schedule(kMaxPlacementWait, [pending_count, finish] {
-      *pending_count = std::min(*pending_count, 1);
-      finish();
-    }));
-    finish();
-  }
 
   const wire::Query& get_message() const { return request.request->query(); }
   TimePoint get_expiry_time() const {
@@ -373,11 +347,6 @@ void QueryResponder::handle_response(const std::shared_ptr<PendingQuery>& query,
   if (!response || !place_limits_ || !query->get_message().has_limit_request()) {
     return finish_link(*query, link, std::move(response));
   }
-  if (link->kind == wire::LINK_KIND_CUSTOMER && link->owner_asn == query->request.origin) {
-    query->self = query;
-    query->customer_responses.emplace_back(link, *response);
-    return finish_link(*query, link, std::move(response));
-  }
   const auto result = std::make_shared<wire::LookupResponse>(std::move(*response));
   const auto finish = [this, &pending = *query, link, result] {
     finish_link(pending, link, *result);
@@ -419,8 +388,7 @@ void QueryResponder::finish_link(PendingQuery& query, const Link* link,
     add_failed_link(query, *link, response.error().code);
     if (!query.reply) return;
   }
-  if (!query.pending_links.empty()) return;
-  query.place_customer_limits(loop_, place_limits_, [this, &query] { send_answer(query); });
+  if (query.pending_links.empty()) send_answer(query);
 }
 
 // The origin would discard an answer with too many unknown samples, as from a hub whose probe

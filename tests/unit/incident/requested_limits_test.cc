@@ -267,10 +267,11 @@ class OwnCustomerLimitTest : public IncidentTest {
   inline static const Path kLoop = {"a-edge", "a-victim", "a-victim2", "a-victim"};
 };
 
-TEST_F(OwnCustomerLimitTest, EntryIsLimitedBeforeTheRoundEnds) {
+// Its own probes show the same for a return behind a queue, or beside a stalled mirror.
+TEST_F(OwnCustomerLimitTest, OnlyInboundMatchAwaitsTheOtherMembers) {
   start_alliance();
   run_first_query({"a-victim2", "a-victim"});
-  EXPECT_EQ(get_limited_links(), Names{"a-victim2"});
+  EXPECT_THAT(get_limited_links(), IsEmpty());
 }
 
 TEST_F(OwnCustomerLimitTest, LinkThatReturnsThePacketsIsNotLimited) {
