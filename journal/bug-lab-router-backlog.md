@@ -19,6 +19,9 @@ three times a polling thread's. It prefetches its routes, and on several hosts i
 | Prefetching | The same at 1,000 pps; the CPU time of the hub's router, one run each | 0.50 cores | 0.42 cores |
 | The weights and prefetching | 200 networks, 200 alerts, 16 overloaded cores; the slowest packet, one run each | 0.77 s | 0.22 s |
 
+**Not the only cause:** On 48 hosts, one of three runs of 923a3717 still had packets of 65 s, with no tick over 0.17 s and no mirror backlog. That delay arose between the largest hub's host and others, whose
+tunnels also carry the daemons' traffic. Which of the two causes gave the 27 s is unknown.
+
 **Cost:** None measured. One router still has one thread, so a hub of over about a million packets/s makes the lab late.
 
 **Tests:** None shows the backlog, because it depends on the machine's speed. Every run reports `max_hop_delay_s`, `max_tick_duration_s` and

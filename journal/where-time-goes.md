@@ -143,13 +143,68 @@ In the full scenario, the last incidents waited for hosts that lost up to 60% to
 Question for many machines: with the [lab's backlog](bug-lab-router-backlog.md) removed, do 1,000 alerts in 10 s still collapse 923a3717, do they collapse today's daemons, and
 what happens at 400 and 3,000? One machine cannot answer it: 16 cores are saturated by 200 alerts on 200 networks, so that no hub's thread is the limit.
 
+The scenario is the full one with `--seed 771204 --duration-s 110 --flood-pps 2000` and the default background, on 48 hosts with 8 cores. Three more hosts ran the checker, on histories without the fields that it
+ignores. Today's commit is c490faa5. All runs used today's lab, one seed, and hosts whose clocks agree within tens of milliseconds. 400 and 3,000 alerts ran for 85 s, and 3,000 at 400 pps, which one hub's router can forward.
+
+| Seconds from the alert | Limited: 50%, 90%, 99%, last | Named in the timeline: 50%, 99% | Named in a poll: 50%, 99% | The lab's slowest packet | Violations |
+|---|---|---|---|---|---|
+| Limit of the hardware | 0.25 | 0.45 | | | |
+| 400 alerts | 0.25, 0.33, 0.83, 1.1 | 0.80, 1.4 | 1.6, 2.2 | 0.27 | None |
+| The same, 923a3717 | 0.28, 0.40, 0.76, 0.93 | 0.82, 1.4 | 1.6, 2.2 | 0.79 | None |
+| 1,000 alerts, after a staggered start | 0.43, 1.1, 3.4, 14 | 0.99, 4.1 | 1.6, 4.1 | 0.52 | **10 wrong names and limits**; 2,623 links' clients dropped; 4 deadlines |
+| 1,000 alerts | 0.32, 1.1, 2.3, 3.7 | 0.91, 3.0 | 1.6, 3.2 | 1.5 | None |
+| 1,000 alerts | 0.30, 0.62, 1.3, 2.2 | 0.86, 1.9 | 1.6, 2.6 | 0.48 | None |
+| The same, 923a3717 | 1.0, 6.8, 32, 59 | 1.9, 28 | 2.6, 28 | 65 | 44 wrong names, 7 wrong limits; 12 links' clients dropped; 125 deadlines |
+| The same, 923a3717 | 0.36, 0.73, 1.4, 5.3 | 0.93, 3.1 | 1.6, 3.2 | 3.8 | None |
+| The same, 923a3717 | 0.39, 0.83, 1.5, 2.3 | 0.94, 1.9 | 1.6, 2.7 | 0.66 | 11 links' clients dropped |
+| 3,000 alerts; **102 were not fully limited** in 85 s | 15, 50, 68, 74 | 15, 68 | 15, 69 | 0.81 | **1 lapse**; 24 links' clients dropped; 9,402 deadlines; no wrong name or limit |
+
+**The answer.** No run of today's daemons collapsed at 1,000 alerts, and one of three of 923a3717 did. Its other two runs had a slightly worse median than today's last two, and a better p99 than today's first two, so these runs prove no gain in the tail.
+Until 90% were limited, today's managers sent 5.8 to 8.2 GB, against 12 GB. At 3,000 alerts, every alert was accepted and none got `busy`.
+
+**Polling** added 0.7 s to the median name. The timeline's time is when the driver had the name, at most 25 ms late, and omits the API's delay. Names still take three times as long as limits.
+
+The next tables show today's last run of 1,000 alerts.
+
+| Seconds from the alert | 50% | 90% | 99% | Last |
+|---|---|---|---|---|
+| Limit of the hardware, for the last rule | 0.25 | 0.25 | 0.25 | 0.25 |
+| Alert acknowledged | 0.01 | 0.04 | 2.0 | 2.7 |
+| First rule | 0.13 | 0.20 | 0.47 | 1.2 |
+| Last rule | 0.30 | 0.62 | 1.3 | 2.2 |
+| All entries named, in the timeline | 0.86 | 1.2 | 1.9 | 3.6 |
+
+| Seconds, summed over the processes | 1,000 alerts, 9.5 s until 90%: computing | Sending | Disk | Waiting for a CPU | 3,000 alerts, 61 s until 90%: computing | Sending | Disk | Waiting for a CPU |
+|---|---|---|---|---|---|---|---|---|
+| 2,000 managers | 558 | 44 | 57 | 856 | 7,634 | 384 | 360 | 25,179 |
+| About 1,050 probe processes | 299 | 8 | 42 | 224 | 2,180 | 34 | 298 | 6,200 |
+| 1,000 enforcers | 11 | 2 | 10 | 17 | 87 | 12 | 45 | 554 |
+| The lab's routers and clients | 209 | | | 304 | 3,073 | | | 3,556 |
+| CPUs busy; stolen | 40%; 10% | | | | 68%; 6% | | | |
+| Sent by managers | 6.3 GB | | | | 32 GB | | | |
+
+The rest of each process's time is spent waiting for messages.
+
+| Why the last were last | Evidence |
+|---|---|
+| Slower machines | In every run, some host lost about half of its CPU time. The network with the most late entries differed in each of today's runs, with 12, 31 and 12 of the 100 slowest incidents |
+| Waiting for a CPU | Managers waited longer than they computed, although the median host was under half busy |
+| More work at hubs | At 3,000 alerts, the main threads of the largest hubs' managers were runnable 95 to 100% of the time, and ran for 30 to 47% of it. The largest hub had the last entry of 45 of the 300 slowest incidents |
+
+**The staggered start.** In today's first run, the hosts started over 2.5 minutes, so probes probably recorded a history without the clients whose paths were not up yet. Some seconds after their signature rules, links got
+2,690 plain rules of a few pps, which dropped their clients, and 10 links with clients alone were named and limited. The other two runs had no violation. A staggered start of 20 networks showed it on neither commit.
+The cause is not established.
+
+**Wrong guesses.** I took the router's backlog for the whole cause of the late packets, and the first run's plain rules for a regression before a second run had ended.
+
 ## What stands in the way
 
-The burst is 30 to 67 times its limit, and the full scenario does not finish.
+At 1,000 alerts, the median limit is 1.2 to 1.7 times the hardware's, and the p99 5 to 13 times. 3,000 alerts take over a minute.
 
 | Obstacle | Measurement | Next step |
 |---|---|---|
-| An incident's cost is in its messages, not its bytes | A third of the bytes left the managers' CPU time unchanged, and an incident at 40 networks still needs 5,000 frames. The profile is flat: context switches, `epoll`, `malloc` and page faults lead it | Fewer rounds per incident, and summaries that probes push |
-| Retries keep the overload alive | From second 20 to 28 of the worst run, with 19 new rounds a second, managers sent 31,000 delegations and 0.8 GB a second. Each drives about one incident, so its retry budget does not bind | A budget that relays enforce for all requesters |
-| A stalled TCP connection is taken for loss | 11,900 to 13,900 times per run, managers repeated their messages in datagrams: 180 MB a second in that interval | Tell a peer's or tunnel's lack of CPU time from a flooded link |
-| The lab takes a third of the machine | 11 of 32 cores are busy before the first alert: probes 5.6, routers 3.2 and managers 2.1 | A link of 200 pps costs 1.7 µs a packet, most of it per-second bookkeeping |
+| A limited incident keeps costing CPU time | With 1,000 incidents, managers use 49 to 75 cores 30 s after the last alert, against 3 before the first. With 3,000 they stay at 135. That includes answering the lab's three polls per incident and second, which cost the lab itself 9 to 35 cores | Measure without polls, and then profile the steady state |
+| Nothing refuses excess alerts | At 3,000 alerts, the median entry is limited in 0.7 s and the median incident in 15 s, and one lease lapsed | Admission by the hubs' capacity |
+| Names wait longer than a round trip | 0.80 s at the median with 400 alerts on idle hosts, against 0.45 s. With 923a3717 on one machine, 0.39 s at 40 networks and 0.71 s at 110, which have a survey | Name from the answers that the survey already causes |
+| The tail follows the slowest host | The p99 of one commit and seed varies from 1.3 to 3.4 s | Hedge toward a replica on another host; the lab puts both on one |
+| The hosts' network can delay the lab's packets | 65 s between two routers in one run, with no tick over 0.17 s and no mirror backlog | Carry the lab's packets apart from the daemons' traffic |
