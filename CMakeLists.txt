@@ -34,6 +34,12 @@ if(BIFROST_SANITIZERS)
   add_compile_options(-fsanitize=${BIFROST_SANITIZERS} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${BIFROST_SANITIZERS})
+  if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
+    # A static runtime crashes when the lab preloads its library.
+    execute_process(COMMAND ${CMAKE_CXX_COMPILER} -print-resource-dir OUTPUT_VARIABLE clang_directory
+                    OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
+    add_link_options(-shared-libsan LINKER:-rpath,${clang_directory}/lib/linux)
+  endif()
   # Instrumentation causes false positives in library headers.
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
   # It also prevents the unrolling that a pragma requests.
