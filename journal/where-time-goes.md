@@ -144,7 +144,8 @@ Question for many machines: with the [lab's backlog](bug-lab-router-backlog.md) 
 what happens at 400 and 3,000? One machine cannot answer it: 16 cores are saturated by 200 alerts on 200 networks, so that no hub's thread is the limit.
 
 The scenario is the full one with `--seed 771204 --duration-s 110 --flood-pps 2000` and the default background, on 48 hosts with 8 cores. Three more hosts ran the checker, on histories without the fields that it
-ignores. Today's commit is c490faa5. All runs used today's lab, one seed, and hosts whose clocks agree within tens of milliseconds. 400 and 3,000 alerts ran for 85 s, and 3,000 at 400 pps, which one hub's router can forward.
+ignores. Today's commit is c490faa5, which still limited the victim's own customer links from the query; 77854dfc undid that.
+All runs used today's lab, one seed, and hosts whose clocks agree within tens of milliseconds. 400 and 3,000 alerts ran for 85 s, and 3,000 at 400 pps, which one hub's router can forward.
 
 | Seconds from the alert | Limited: 50%, 90%, 99%, last | Named in the timeline: 50%, 99% | Named in a poll: 50%, 99% | The lab's slowest packet | Violations |
 |---|---|---|---|---|---|
@@ -152,6 +153,7 @@ ignores. Today's commit is c490faa5. All runs used today's lab, one seed, and ho
 | 400 alerts | 0.25, 0.33, 0.83, 1.1 | 0.80, 1.4 | 1.6, 2.2 | 0.27 | None |
 | The same, 923a3717 | 0.28, 0.40, 0.76, 0.93 | 0.82, 1.4 | 1.6, 2.2 | 0.79 | None |
 | 1,000 alerts, after a staggered start | 0.43, 1.1, 3.4, 14 | 0.99, 4.1 | 1.6, 4.1 | 0.52 | **10 wrong names and limits**; 2,623 links' clients dropped; 4 deadlines |
+| The same, 923a3717, for 45 s | 0.44, 0.95, 3.2, 12 | | | 0.41 | 4 wrong names and limits; 2,080 links' clients dropped; 1 deadline; 1 wrong rate |
 | 1,000 alerts | 0.32, 1.1, 2.3, 3.7 | 0.91, 3.0 | 1.6, 3.2 | 1.5 | None |
 | 1,000 alerts | 0.30, 0.62, 1.3, 2.2 | 0.86, 1.9 | 1.6, 2.6 | 0.48 | None |
 | The same, 923a3717 | 1.0, 6.8, 32, 59 | 1.9, 28 | 2.6, 28 | 65 | 44 wrong names, 7 wrong limits; 12 links' clients dropped; 125 deadlines |
@@ -193,7 +195,7 @@ The rest of each process's time is spent waiting for messages.
 
 **The staggered start.** In today's first run, the hosts started over 2.5 minutes, so probes probably recorded a history without the clients whose paths were not up yet. Some seconds after their signature rules, links got
 2,690 plain rules of a few pps, which dropped their clients, and 10 links with clients alone were named and limited. The other two runs had no violation. A staggered start of 20 networks showed it on neither commit.
-The cause is not established.
+At full size, a deliberate stagger of up to 135 s gave 923a3717 2,313 such rules and 4 wrong limits. So the start is the trigger, and it is no regression. The mechanism is not established, and the bug is open.
 
 **Wrong guesses.** I took the router's backlog for the whole cause of the late packets, and the first run's plain rules for a regression before a second run had ended.
 
