@@ -482,6 +482,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Hostile input and resource limits
 
+- [The HTTP client waited for its timeout after a status below 100](bug-http-status-below-100.md)
 - [A close with an ancient version blocked all later alerts](bug-ancient-version-blocks-alerts.md)
 - [A name that was not UTF-8 corrupted the store](bug-invalid-utf8-corrupts-store.md)
 - [A starting replica obeyed a session that was signed out](bug-starting-replica-accepts-ended-session.md)

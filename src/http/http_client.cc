@@ -174,6 +174,8 @@ class BeastClient final : public HttpClient {
     }
     if (error) co_return error;
     const bool is_final = parser.get().result_int() >= 200;
+    // A status below 100 has a body up to the stream's end, after which a read would never return.
+    if (!is_final && parser.need_eof()) co_return http::error::bad_status;
     if (is_final && !(parser.is_done() && parser.keep_alive())) close_connection();
     response.status = parser.get().result_int();
     response.body = std::move(parser.get().body());

@@ -20,6 +20,12 @@ TEST(HttpClientTest, SkipsInterimResponsesAndAcceptsLargeHeaders) {
   EXPECT_EQ(response.value().body, "body");
 }
 
+TEST(HttpClientTest, StatusBelow100FailsWithoutATimeout) {
+  const auto response = receive_scripted_response("HTTP/1.1 000 Continue\r\n\r\ns");
+  ASSERT_FALSE(response);
+  EXPECT_EQ(response.error().code, ErrorCode::kUnavailable);
+}
+
 TEST(HttpClientTest, ReturnsStatusOfTruncatedResponseOnlyIfBodyIsIgnored) {
   const std::string bytes = "HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\nabc";
   EXPECT_FALSE(receive_scripted_response(bytes));
