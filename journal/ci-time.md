@@ -84,6 +84,9 @@ CPU seconds for `src/trace`, on a loaded machine, one run each:
 | **No unused test programs in the TSan build, and no fuzz objects outside the ASan build** | About 800 CPU s, by the release build's times |
 | **Ten workers for the system tests** | They mostly wait: 12 workers took 578 s, beside a load average of 20 |
 | **The CPU-bound system tests apart** | They failed under that load, and no others did |
+| **The simulation with `SCHED_IDLE` beside the other release system tests** | They leave about six cores idle for 13 minutes |
 | **A share of the listed schedules and of two ASan programs, by the number of cores** | On 8 cores, three quarters of 9,000 and 5,300 CPU s. The families scaled that way before. All of them still run on 32 cores, and every unit test runs on the release build |
 
 The last row has a cost: CI on 8 cores can miss a schedule that fails, so a change of the protocol needs one run on 32.
+
+The first exclusion of ASan shards had one group per shard. ctest's regular expressions allow nine groups, and it silently ran every shard.
