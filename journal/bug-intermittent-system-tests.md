@@ -38,3 +38,7 @@ They emptied the ring, so the probe was never overloaded in 10 of 10 runs of the
 
 **Not fixed:** the second row is a limit of the product. In the two runs that were inspected, both entries were `undecided` with `too_few_labels`, and had at most one suspect among about 30,000 samples.
 The cause was not traced.
+
+## The snapshot of `restore_old_disk`
+
+`test_disk_faults_discard_the_expected_data` failed once. It wrote its file as the scenario started, and the lab's snapshot, 5 ms later, included that file. It now writes after the snapshot; no assertion changed.

@@ -182,6 +182,8 @@ def test_disk_faults_discard_the_expected_data(start_lab, action):
     scenario["networks"][0]["manager_count"] = 1
     lab = start_lab(scenario)
     original = lab.get_manager(64512)
+    if action == "restore_old_disk":
+        lab.wait_for_event("fault", phase="snapshot")
     unsynced_file = Path(original.data_directory) / "unsynced"
     unsynced_file.write_text("content")
 
