@@ -565,3 +565,39 @@ up in 103 to 144 s (two runs).
 | A scoped token with many incidents | 83 ms | 8.1 ms |
 | An old incident's timeline | 2.6 ms | 3.2 ms |
 | The audit log of one old day | 1.8 s | 56 ms, and 0.5 s at most (one run) |
+
+## From alert to limit at 14f7f923
+
+`bifrost-bench incident --seed 730117 --labs 1 --fault-labs 1 --waves 2` plays 40 networks and 600 probes, with 20 ms round trips and waves of 20 floods. A time ends
+with the rule at the last reachable entry of 1% or more. A run has 40 incidents without faults and 40 with killed or frozen managers, so its p99 is its slowest
+incident. The runs alternated with 3ceab89.
+
+| Measurement | Target | 0.5.0 | 3ceab89 |
+|---|---|---|---|
+| Limited, p50; the propagation floor is 0.04 s | 0.075 s | 0.074, **0.0752 and 0.076 s** | 0.074–0.077 s |
+| Limited, p99 | 0.07 s | **Missed:** 0.14–0.15 s | 0.16–0.19 s |
+| The same with failing managers | 0.15 s | **Missed:** 0.32–0.39 s | 0.38–0.40 s |
+| Named, p50 | | 0.148–0.153 s | 0.149–0.151 s |
+| Named, p99 | | 0.19–0.21 s | 0.18–0.24 s |
+| Flood removed: mean; worst incident | 98% | 99.4–99.5%; 98.6–99.2% | 99.5%; 99.2% |
+| Legitimate connections lost | Under 1% | None | None |
+
+At about commit d21c5e75, three runs with other seeds had a p50 of 0.068 to 0.076 s and a p99 of **0.095 to 0.16 s**, or 0.13 s in one run with failing managers. The [journal](critical-path.md) shows what they wait for.
+
+## Bursts at 25798ec6
+
+The seeds were 61001 to 61003.
+
+In a *burst*, 100 alerts arrive in 1 s on one machine, with 20 ms round trips and data on tmpfs. The target is a p99 of 1 s for names and limits. The columns of three
+values are three seeds at commit 25798ec6, in runs that alternated with 3ceab89 (`--program`).
+
+| Burst | Limited, p50 | Limited, p99 | Named, p50 | Named, p99 | Violations |
+|---|---|---|---|---|---|
+| 5,000 probes | 1.5, 1.1, 1.4 | 2.9, 2.3, 3.4 | 3.0, 2.4, 3.2 | 4.6, 3.3, 5.3 | 0, 1, 0 |
+| The same, 3ceab89 | 1.6, 2.6, 2.0 | 2.3, 3.8, 2.9 | 4.3, 6.4, 5.1 | 6.9, 8.0, 8.1 | 1, 0, 0 |
+| 15,000 links on shared probes; four runs of one seed | 3.0 to 6.7 | 9.6 to 14 | 3.6 to 8.4 | 9.8 to 15 | 12 to 111 |
+
+The runs lost up to 7% of their CPU time to the host. The violations are late names, wrong shares and a member that a trace listed as unreached. In one run of the last row,
+an incident was not fully limited within the 16 s that remained. No run limited an innocent link.
+
+At about commit d21c5e75, two bursts with 5,000 probes were limited after 1.0 and 1.8 s at the median, and **2.2 and 5.3 s** at p99. Commit 923a3717 took 2.4 and 2.1 s, and 3.9 and 3.5 s, and its managers sent three times the bytes.
