@@ -139,6 +139,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Signatures and verdicts
 
+- [Clients that the victim had learned only provisionally became a signature](bug-provisional-clients-become-signature.md)
 - [A saturated victim was within its budget](bug-gate-load-omits-traffic.md)
 - [Innocent links were limited for good within the budget](bug-gate-load-counts-twice.md)
 - [Other incidents' drops opened the gate, or were missing from it](bug-other-incidents-drops-in-gate.md)

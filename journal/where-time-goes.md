@@ -195,7 +195,7 @@ The rest of each process's time is spent waiting for messages.
 
 **The staggered start.** In today's first run, the hosts started over 2.5 minutes, so probes probably recorded a history without the clients whose paths were not up yet. Some seconds after their signature rules, links got
 2,690 plain rules of a few pps, which dropped their clients, and 10 links with clients alone were named and limited. The other two runs had no violation. A staggered start of 20 networks showed it on neither commit.
-At full size, a deliberate stagger of up to 135 s gave 923a3717 2,313 such rules and 4 wrong limits. So the start is the trigger, and it is no regression. The mechanism is not established, and the bug is open.
+At full size, a deliberate stagger of up to 135 s gave 923a3717 2,313 such rules and 4 wrong limits. So the start is the trigger, and it is no regression. [The mechanism](bug-provisional-clients-become-signature.md) was found later.
 
 **Wrong guesses.** I took the router's backlog for the whole cause of the late packets, and the first run's plain rules for a regression before a second run had ended.
 

@@ -374,7 +374,7 @@ LimitDecision decide_limit(const LinkTraffic& traffic, const TrafficGroup& label
       get_ceiling(traffic, group).value_or(INFINITY) >
           std::max<double>(kCeilingMarginPps, traffic.silent_ceiling_pps)) {
     group.is_signature = false;
-    group.filter = group.plain_filter;
+    if (group.filter.pattern.sources.empty()) group.filter = group.plain_filter;
   }
   LimitDecision decision = choose_rule(traffic, group, figures, layers);
   decision.rate_pps = std::max(kMinLimitPps, std::ceil(decision.rate_pps));

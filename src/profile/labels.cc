@@ -62,6 +62,14 @@ std::vector<VectorTraffic> find_signatures(const LabelInput& input) {
   return vectors;
 }
 
+// True if `signature` is the whole vector, whose count includes the vector's other signatures.
+bool is_rest_of_vector(const VectorTraffic& traffic, const TrafficGroup& signature) {
+  return signature.filter == signature.plain_filter &&
+         std::ranges::any_of(traffic.signatures, [&](const TrafficGroup& other) {
+           return &other < &signature && other.filter.vector == signature.filter.vector;
+         });
+}
+
 }  // namespace
 
 std::vector<TrafficGroup> label_samples(const LabelInput& input) {
@@ -73,7 +81,7 @@ std::vector<TrafficGroup> label_samples(const LabelInput& input) {
     for (const TrafficGroup& signature : traffic.signatures) {
       if (free_signature_count == 0) break;
       --free_signature_count;
-      groups.push_back(signature);
+      groups.emplace_back(signature).is_overlapped = is_rest_of_vector(traffic, signature);
     }
     std::optional<TrafficGroup> plain = build_plain_group(traffic, signs);
     if (!plain) continue;

@@ -126,6 +126,8 @@ std::vector<TrafficFilter> find_learned_floods(const VectorTraffic& traffic,
        {find_header_signature(base, searched, thin_packets(established), kMaxNormalFraction),
         find_internal_signature(base, searched, established,
                                 traffic.input.normal.internal_prefixes)}) {
+    // Beside the flood's signature, the rest of a recently learned vector is its clients.
+    if (signature == base && !traffic.signatures.empty()) continue;
     if (signature && sum_weights(select_packets(traffic.rest, *signature)) + traffic.dropped_pps >
                          surplus_pps / 2) {
       signatures.push_back(*signature);
@@ -260,6 +262,11 @@ std::optional<SelectedSignature> select_signature(const VectorTraffic& traffic,
   const PacketPointers normal = thin_packets(traffic.normal);
   BestSignature best{traffic};
   if (normal.empty()) best.consider(find_shared_source_port(traffic));
+  if (normal.empty() && !best.filter) {
+    // The whole vector would cover more, but also the clients that the profile has missed.
+    best.consider(
+        find_internal_signature(base, searched, {}, traffic.input.normal.internal_prefixes));
+  }
   if (best.filter) return SelectedSignature{*best.filter};
   best.consider(find_header_signature(base, searched, normal, kMaxNormalFraction));
   best.consider(find_internal_signature(base, searched, traffic.normal,

@@ -200,6 +200,10 @@ void VectorTraffic::add_signature(const TrafficFilter& signature) {
   group.has_normal_packets |= get_unseen_pps() > 0 && signature != plain.filter;
   // A leased filter may match the clients, whose normal rate only a profile would give.
   if (profile.empty() && group.normal_ratio > 1) group.has_normal_packets = false;
+  // The whole vector excludes no normal packet, so only a link's ceiling tells whether it is new.
+  // A protocol has no ceiling of its own.
+  if (signature == plain.filter && !has_rare_ports && signature.vector != wire::VECTOR_ANY)
+    group.has_normal_packets = false;
   std::erase_if(rest, [&](const ObservedPacket* packet) { return packet->fits(signature); });
 }
 
