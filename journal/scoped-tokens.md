@@ -44,7 +44,7 @@ A part cannot be closed: the wider rule would stay, and the customer would belie
 | More accounts for more requests | The rate is per set of prefixes, not per name |
 | A prefix is reassigned, and its new holder reads the old one's notes | `history_since`, which `token add` writes |
 
-What remains: a customer that repeats 16 alerts every second adds 16 audit records a second, and one grant with `prefixes_claim` has only one `history_since` for all customers.
+What remains: a customer that repeats 16 alerts every second adds 16 audit records a second. [A later fix](bug-claimed-prefix-shows-previous-holder.md) dates the prefixes of a `prefixes_claim`.
 
 ## Lessons
 

@@ -22,8 +22,9 @@ std::shared_ptr<const AccessScope> read_scope(const TomlTable& table, std::strin
     table.reject_value("prefixes", "the list is empty; omit it for access to the whole member");
   scope.max_target_count =
       table.get_integer("max_targets", 1, kMaxScopedTargetCount, scope.max_target_count);
-  scope.history_start_time =
-      table.get_optional("history_since", parse_absolute_time).value_or(WallTime());
+  // WallTime() stands for an absent setting.
+  if (const auto time = table.get_optional("history_since", parse_absolute_time))
+    scope.history_start_time = std::max(*time, WallTime(1ms));
   if (!scope.prefixes.empty()) scope.grants = {{std::move(holder), scope.prefixes}};
   return make_scope(std::move(scope));
 }

@@ -3,6 +3,17 @@
 #include "api/session_token.h"
 
 namespace bifrost {
+namespace {
+
+// A token without `iat` may precede any sign-out.
+uint64_t get_issue_time_us(const Json& claims) {
+  constexpr double kMaxUnixSeconds = 1e10;
+  const Json& time = get_field(claims, "iat");
+  if (!time.is_number()) return 0;
+  return static_cast<uint64_t>(1e6 * std::clamp(time.get<double>(), 0.0, kMaxUnixSeconds));
+}
+
+}  // namespace
 
 Result<std::shared_ptr<const Authenticator>> Authenticator::create(const ApiConfig& config,
                                                                    OidcProvider* provider) {
@@ -25,7 +36,11 @@ Result<Principal> Authenticator::authenticate(std::string_view authorization,
     return make_input_error("the bearer token is not valid");
   const auto apply_claims = [&](const Json& claims) {
     return read_identity(claims, oidc_.name_claim, oidc_.grants)
-        .and_then([&](const auto& identity) { return apply_grants(identity, oidc_.grants); });
+        .and_then([&](const auto& identity) { return apply_grants(identity, oidc_.grants); })
+        .map([&](Principal principal) {
+          principal.session_start_time_us = get_issue_time_us(claims);
+          return principal;
+        });
   };
   Result<Principal> principal =
       token.starts_with(kSessionTokenPrefix)

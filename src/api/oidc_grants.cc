@@ -40,9 +40,9 @@ bool has_claim_value(const OidcIdentity& identity, const OidcGrant& grant) {
   return values != identity.claims.end() && values->second.contains(grant.value);
 }
 
-Result<std::vector<Prefix>> list_granted_prefixes(const OidcIdentity& identity,
+Result<std::vector<Prefix>> list_claimed_prefixes(const OidcIdentity& identity,
                                                   const OidcGrant& grant) {
-  std::vector<Prefix> prefixes = grant.scope->prefixes;
+  std::vector<Prefix> prefixes;
   const auto values = identity.claims.find(grant.prefixes_claim);
   if (values == identity.claims.end()) return prefixes;
   for (const std::string& value : values->second) {
@@ -86,20 +86,24 @@ Result<OidcIdentity> read_identity(const Json& claims, const std::string& name_c
 Result<Principal> apply_grants(const OidcIdentity& identity, const std::vector<OidcGrant>& grants) {
   std::optional<TokenRole> role;
   AccessScope scope{.max_target_count = 0};
+  PrefixGrant claimed{std::string(kPersonHolderPrefix) + identity.name};
   for (const OidcGrant& grant : grants) {
     if (!has_claim_value(identity, grant) || grant.role < role) continue;
     if (!grant.scope) {
       if (role) continue;
       return Principal{identity.name, grant.role};
     }
-    BIFROST_ASSIGN(const std::vector<Prefix> prefixes, list_granted_prefixes(identity, grant));
-    if (prefixes.empty()) continue;
+    BIFROST_ASSIGN(const std::vector<Prefix> prefixes, list_claimed_prefixes(identity, grant));
+    if (prefixes.empty() && grant.scope->prefixes.empty()) continue;
     role = role.value_or(grant.role);
-    scope.prefixes.insert(scope.prefixes.end(), prefixes.begin(), prefixes.end());
+    std::ranges::copy(prefixes, std::back_inserter(claimed.prefixes));
+    std::ranges::copy(grant.scope->prefixes, std::back_inserter(scope.prefixes));
     std::ranges::copy(grant.scope->grants, std::back_inserter(scope.grants));
     scope.history_start_time = std::max(scope.history_start_time, grant.scope->history_start_time);
     scope.max_target_count = std::max(scope.max_target_count, grant.scope->max_target_count);
   }
+  std::ranges::copy(claimed.prefixes, std::back_inserter(scope.prefixes));
+  scope.grants.push_back(std::move(claimed));
   if (role) return Principal{identity.name, *role, make_scope(std::move(scope))};
   return make_error(ErrorCode::kForbidden,
                     "no [[api.oidc.grants]] entry of this manager gives {} a role", identity.name);

@@ -13,6 +13,9 @@ namespace bifrost {
 // Keeps a person's name apart from those of static tokens and of the daemons.
 inline constexpr std::string_view kOidcActorPrefix = "oidc:";
 
+// Starts the PrefixGrant::holder of the prefixes from a person's claims.
+inline constexpr std::string_view kPersonHolderPrefix = "person/";
+
 // One [[api.oidc.grants]] entry. It applies if `claim` is or contains `value`.
 struct OidcGrant {
   std::string claim;

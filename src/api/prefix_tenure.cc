@@ -18,11 +18,15 @@ std::string encode_tenure(const PrefixStartTimes& start_times) {
   return serialize_json(value);
 }
 
-// Returns nothing for a holder that is known to be new.
+bool has_history_since(const AccessScope& scope) {
+  return scope.history_start_time != WallTime();
+}
+
+// Returns nothing for a holder that is known to be new, if `history_since` dates its prefixes.
 std::optional<PrefixStartTimes> read_tenure(const RegisterStore& registers,
-                                            const std::string& holder) try {
+                                            const std::string& holder, bool is_dated) try {
   const wire::Register* entry = registers.find_register(get_tenure_key(holder));
-  if (entry == nullptr && !registers.is_caught_up()) return PrefixStartTimes();
+  if (entry == nullptr && !(is_dated && registers.is_caught_up())) return PrefixStartTimes();
   if (entry == nullptr) return std::nullopt;
   const Json value = Json::parse(entry->value());
   PrefixStartTimes start_times;
@@ -50,11 +54,31 @@ PrefixStartTimes compute_start_times(const std::optional<PrefixStartTimes>& reco
 
 }  // namespace
 
+void record_claimed_prefixes(RegisterStore& registers, const Principal& principal, WallTime now) {
+  for (const PrefixGrant& grant : principal.scope->grants) {
+    if (!grant.holder.starts_with(kPersonHolderPrefix) || !registers.is_caught_up()) continue;
+    const std::optional<PrefixStartTimes> recorded = read_tenure(registers, grant.holder, false);
+    PrefixStartTimes start_times = compute_start_times(recorded, grant.prefixes, now);
+    // The claims of an earlier session do not show that a prefix has left since.
+    for (const auto& [prefix, time] : *recorded) {
+      if (principal.session_start_time_us &&
+          from_unix_ms(*principal.session_start_time_us / 1000) < time) {
+        start_times.emplace(prefix, time);
+      }
+    }
+    if (start_times == recorded) continue;
+    registers.merge_register(registers.create_version(),
+                             {get_tenure_key(grant.holder), encode_tenure(start_times)});
+  }
+}
+
 std::shared_ptr<const AccessScope> add_prefix_start_times(const RegisterStore& registers,
                                                           AccessScope scope, WallTime now) {
   for (const PrefixGrant& grant : scope.grants) {
+    const bool is_dated =
+        has_history_since(scope) && !grant.holder.starts_with(kPersonHolderPrefix);
     for (const auto& [prefix, time] :
-         compute_start_times(read_tenure(registers, grant.holder), grant.prefixes, now)) {
+         compute_start_times(read_tenure(registers, grant.holder, is_dated), grant.prefixes, now)) {
       WallTime& start_time = scope.prefix_start_times.try_emplace(prefix, time).first->second;
       start_time = std::min(start_time, time);
     }
@@ -66,8 +90,10 @@ void PrefixTenureRecorder::record_config(const ApiConfig& config) {
   HolderPrefixes prefixes;
   const auto add_grants = [&](const std::shared_ptr<const AccessScope>& scope) {
     if (!scope) return;
-    for (const PrefixGrant& grant : scope->grants)
-      std::ranges::copy(grant.prefixes, std::back_inserter(prefixes[grant.holder]));
+    for (const PrefixGrant& grant : scope->grants) {
+      std::ranges::copy(grant.prefixes, std::back_inserter(prefixes[grant.holder].prefixes));
+      prefixes[grant.holder].has_history_since &= has_history_since(*scope);
+    }
   };
   for (const TokenConfig& token : config.tokens) add_grants(token.scope);
   if (config.oidc) {
@@ -89,8 +115,10 @@ void PrefixTenureRecorder::write_registers() {
 
 // Another replica's file may be newer, so only a prefix that has left this one's is removed.
 void PrefixTenureRecorder::write_register(const std::string& holder,
-                                          const std::vector<Prefix>& prefixes, WallTime time) {
-  const std::optional<PrefixStartTimes> recorded = read_tenure(registers_, holder);
+                                          const ConfiguredPrefixes& configured, WallTime time) {
+  const std::vector<Prefix>& prefixes = configured.prefixes;
+  const std::optional<PrefixStartTimes> recorded =
+      read_tenure(registers_, holder, configured.has_history_since);
   const auto previous_scope = make_scope({std::exchange(written_prefixes_[holder], prefixes)});
   PrefixStartTimes start_times = compute_start_times(recorded, prefixes, time);
   for (const auto& entry : recorded.value_or(PrefixStartTimes())) {

@@ -43,6 +43,7 @@ Result<> run_handler(Manager& manager, const Route& route, ApiCall& call) {
     return {};
   }
   if (call.token.scope) {
+    record_claimed_prefixes(manager.get_registers(), call.token, manager.get_loop().wall_now());
     call.token.scope = add_prefix_start_times(manager.get_registers(), *call.token.scope,
                                               manager.get_loop().wall_now());
     if (route.scoped_access == ScopedAccess::kIncident)

@@ -25,7 +25,7 @@ struct Principal {
   std::string name;
   TokenRole role = TokenRole::kReadOnly;
   std::shared_ptr<const AccessScope> scope;       // Null: the whole member.
-  std::optional<uint64_t> session_start_time_us;  // Only for a session.
+  std::optional<uint64_t> session_start_time_us;  // Of a session or a provider's token.
 };
 
 struct TokenConfig : Principal {

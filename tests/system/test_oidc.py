@@ -65,6 +65,29 @@ def get_session(manager: Manager, token: str) -> Any:
     return manager.request("GET", "/v1/session", token=token)
 
 
+def test_claimed_prefix_and_provider_token_give_no_access_outside_their_time(start_lab, provider):
+    manager = start_lab(make_chain()).get_manager(VICTIM_ASN)
+    enable_sign_in([manager], provider, is_confidential=True)
+
+    def add_closed_incident():
+        incident_id = manager.request("POST", "/v1/incidents", {"destination": VICTIM}).body["id"]
+        assert manager.request("DELETE", f"/v1/incidents/{incident_id}").status == 200
+        return incident_id
+
+    def list_ids(token):
+        body = manager.request("GET", "/v1/incidents", token=token).body
+        return [incident["id"] for incident in body["incidents"]]
+
+    add_closed_incident()  # Of the prefix's previous holder.
+    assert list_ids(sign_in(manager, provider, "carol")) == []
+    own_id = add_closed_incident()
+    provider_token = provider.fetch_access_token("carol")
+    assert list_ids(sign_in(manager, provider, "carol")) == list_ids(provider_token) == [own_id]
+    run_cli(manager, "sign-out", "oidc:carol@example.net")
+    assert get_session(manager, provider_token).status == 401
+    wait_until(lambda: get_session(manager, provider.fetch_access_token("carol")).status == 200)
+
+
 def test_sign_out_in_any_case_holds_at_a_replica_that_missed_it(start_lab, provider):
     lab = start_lab(make_chain())
     first, second = managers = [lab.get_manager(VICTIM_ASN, index) for index in range(2)]

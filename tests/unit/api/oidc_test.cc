@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 extern "C" {
 #include <jose/jwk.h>
@@ -109,16 +108,6 @@ std::string describe_access(const char* claims_text) {
   return fmt::format(
       "{} {} {}", principal->name, to_string(principal->role),
       principal->scope ? fmt::format("{}", fmt::join(principal->scope->prefixes, ",")) : "all");
-}
-
-// The manager does not know since when the person's organization has had the prefix.
-TEST(OidcGrantsTest, KnownIssuePrefixFromAClaimShowsItsPreviousHolder) {
-  const OidcGrant grant{"groups", "customers", TokenRole::kOperator, make_scope({}), "prefixes"};
-  const OidcIdentity identity{"oidc:new",
-                              {{"groups", {"customers"}}, {"prefixes", {"198.18.1.0/24"}}}};
-  const WallTime history_start =
-      apply_grants(identity, {grant})->scope->get_history_start(*parse_prefix("198.18.1.7"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(history_start, WallTime()), "history_start");
 }
 
 TEST(OidcGrantsTest, CombinesGrantsWithoutRaisingTheRoleOfAnyPrefix) {

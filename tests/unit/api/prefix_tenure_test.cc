@@ -1,5 +1,6 @@
 #include "api/prefix_tenure.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/support/memory_register_store.h"
@@ -8,10 +9,13 @@
 namespace bifrost {
 namespace {
 
+constexpr WallTime kHistorySince(1ms);
+
 class PrefixTenureTest : public testing::Test {
  protected:
   // Reloads a token with `prefixes` after a minute, and returns the time of that reload.
-  WallTime reload_token(const std::vector<std::string>& prefixes, WallTime history_since = {}) {
+  WallTime reload_token(const std::vector<std::string>& prefixes,
+                        WallTime history_since = kHistorySince) {
     loop_.run_for(1min);
     scope_ = {.history_start_time = history_since};
     for (const std::string& prefix : prefixes) scope_.prefixes.push_back(*parse_prefix(prefix));
@@ -27,6 +31,20 @@ class PrefixTenureTest : public testing::Test {
         ->get_history_start(*parse_prefix(destination));
   }
 
+  // Sends a request of a person whose claim has `prefixes` after a minute, and returns its time.
+  WallTime send_request(const std::string& name, const std::set<std::string>& prefixes,
+                        std::optional<WallTime> session_time = {}) {
+    loop_.run_for(1min);
+    const OidcGrant grant{"groups", "customers", TokenRole::kOperator,
+                          make_scope({.history_start_time = kHistorySince}), "prefixes"};
+    Principal principal =
+        apply_grants({name, {{"groups", {"customers"}}, {"prefixes", prefixes}}}, {grant}).value();
+    principal.session_start_time_us = 1000 * to_unix_ms(session_time.value_or(loop_.wall_now()));
+    record_claimed_prefixes(registers_, principal, loop_.wall_now());
+    scope_ = *principal.scope;
+    return loop_.wall_now();
+  }
+
   SimulatedLoop loop_;
   MemoryRegisterStore registers_{loop_};
   PrefixTenureRecorder recorder_{loop_, registers_};
@@ -37,7 +55,7 @@ TEST_F(PrefixTenureTest, HistoryOfAnAddedPrefixStartsWithItsReload) {
   reload_token({"198.18.2.0/25"});
   const WallTime added_time = reload_token({"198.18.2.0/24", "198.18.1.0/24"});
   reload_token({"198.18.2.0/24", "198.18.1.0/25"});
-  EXPECT_EQ(get_history_start("198.18.2.7"), WallTime());
+  EXPECT_EQ(get_history_start("198.18.2.7"), kHistorySince);
   EXPECT_EQ(get_history_start("198.18.2.200"), added_time);
   EXPECT_EQ(get_history_start("198.18.1.7"), added_time);
 }
@@ -68,7 +86,7 @@ TEST_F(PrefixTenureTest, ReplicaWithAnEarlierFileErasesNoHistory) {
 
 TEST_F(PrefixTenureTest, RemovedGrantLeavesTheHistoryOfItsGroupsOtherGrant) {
   const auto make_grant = [&](const char* text) {
-    scope_ = {.prefixes = {*parse_prefix(text)}};
+    scope_ = {.prefixes = {*parse_prefix(text)}, .history_start_time = kHistorySince};
     scope_.grants = {{"grant/groups=globex", scope_.prefixes}};
     return OidcGrant{.scope = make_scope(scope_)};
   };
@@ -77,7 +95,7 @@ TEST_F(PrefixTenureTest, RemovedGrantLeavesTheHistoryOfItsGroupsOtherGrant) {
   recorder_.record_config(config);
   config.oidc->grants.erase(config.oidc->grants.begin());
   recorder_.record_config(config);
-  EXPECT_EQ(get_history_start("198.18.2.7"), WallTime());
+  EXPECT_EQ(get_history_start("198.18.2.7"), kHistorySince);
 }
 
 TEST_F(PrefixTenureTest, ReplicaThatHasNotCaughtUpNeitherShowsNorRecordsAHistory) {
@@ -88,8 +106,36 @@ TEST_F(PrefixTenureTest, ReplicaThatHasNotCaughtUpNeitherShowsNorRecordsAHistory
   EXPECT_TRUE(registers_.get_registers().empty());
   registers_.has_caught_up = true;
   loop_.run_for(1s);
-  EXPECT_EQ(get_history_start("198.18.2.7"), WallTime());
+  EXPECT_EQ(get_history_start("198.18.2.7"), kHistorySince);
   EXPECT_EQ(get_history_start("198.18.1.7"), added_time);
+}
+
+TEST_F(PrefixTenureTest, HistoryOfATokenWithoutHistorySinceStartsWithItsFirstReload) {
+  const WallTime added_time = reload_token({"198.18.2.0/24"}, WallTime());
+  reload_token({"198.18.2.0/24"}, WallTime());
+  EXPECT_EQ(get_history_start("198.18.2.7"), added_time);
+}
+
+TEST_F(PrefixTenureTest, PrefixFromAClaimHidesItsPreviousHolder) {
+  send_request("oidc:old", {"198.18.1.0/24"});
+  const WallTime first_time = send_request("oidc:new", {"198.18.2.0/24"});
+  const WallTime added_time = send_request("oidc:new", {"198.18.2.0/24", "198.18.1.0/24"});
+  send_request("oidc:new", {"198.18.2.0/24"}, first_time);  // Of the earlier session.
+  send_request("oidc:new", {"198.18.2.0/24", "198.18.1.0/24"});
+  EXPECT_EQ(get_history_start("198.18.2.7"), first_time);
+  EXPECT_EQ(get_history_start("198.18.1.7"), added_time);
+
+  send_request("oidc:old", {"198.18.3.0/24"});
+  const WallTime return_time = send_request("oidc:old", {"198.18.1.0/24"});
+  EXPECT_EQ(get_history_start("198.18.1.7"), return_time);
+}
+
+// The requests of a colleague of "oidc:old" would look the same.
+TEST_F(PrefixTenureTest, KnownIssueClaimedPrefixThatReturnsUnseenShowsItsInterimHolder) {
+  send_request("oidc:old", {"198.18.1.0/24"});
+  const WallTime interim_time = send_request("oidc:new", {"198.18.1.0/24"});
+  send_request("oidc:old", {"198.18.1.0/24"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(get_history_start("198.18.1.7"), interim_time), "interim_time");
 }
 
 }  // namespace
