@@ -35,6 +35,15 @@ constexpr double kMinSoughtFraction = 0.005;
 // The reports of several members that arrive within this time share one plan.
 constexpr Duration kPlanDelay = 20ms;
 
+// The own member refuses the queries for a prefix that has lost its protection. No round can then
+// find even a boundary.
+bool is_trace_refused(const std::vector<UnreachedMember>& unreached, Asn local_asn) {
+  return std::ranges::any_of(unreached, [&](const UnreachedMember& member) {
+    return member.asn == local_asn && member.failure &&
+           member.failure->reason == wire::FAILURE_REASON_REFUSED;
+  });
+}
+
 }  // namespace
 
 CountFinder IncidentDriver::make_count_finder() const {
@@ -63,6 +72,8 @@ wire::IncidentFindings IncidentDriver::get_findings() const {
   add_current_rates({settings_.filter, counts_, leases_, streams_.own, victim_, has_local_gap,
                      figures.flood_pps, now},
                     findings);
+  if (is_trace_refused(rounds_.get_unreached(), environment_.local_asn))
+    findings.set_is_offered_unknown(true);
   redirects_.add_to_findings(counts_, findings);
   findings.set_tolerated_pps(figures.tolerated_pps.value_or(
       kDefaultToleratedFraction * std::max(figures.flood_pps, findings.offered_pps())));
@@ -89,7 +100,14 @@ wire::IncidentFindings IncidentDriver::get_findings() const {
 }
 
 bool IncidentDriver::is_flooded() const {
-  return std::max(flood_time_, verdict_time_) > loop_.now() - kEvidenceWindow;
+  if (std::max(flood_time_, verdict_time_) > loop_.now() - kEvidenceWindow) return true;
+  if (!is_trace_refused(rounds_.get_unreached(), environment_.local_asn)) return false;
+  // Without a trace, only a fall of the victim's rate shows that the named flood has ended.
+  wire::IncidentFindings findings;
+  record_.add_to_findings(make_count_finder(), findings);
+  double named_pps = 0;
+  for (const auto& entry : findings.ingress()) named_pps += entry.unlimited_pps();
+  return named_pps > 0 && victim_.offered_pps > named_pps / 2;
 }
 
 void IncidentDriver::schedule_plan() {

@@ -62,6 +62,11 @@ TEST_F(RemovedPrefixTest, WithdrawalOfAPublishedPrefixEndsItsLimitsAndCounts) {
   const CounterWatcher later_reports("count_reports_total");
   run_for(30s);
   EXPECT_EQ(later_reports.get_increase(), 0);
+  // The whole flood arrives, although no member traces it.
+  const IncidentView view = get_view();
+  EXPECT_TRUE(view.findings.is_flooded());
+  for (const TimelineTransition& transition : view.timelines.begin()->second.transitions())
+    EXPECT_NE(transition.state(), TimelineTransition::STATE_FLOOD_ENDED);
   const Result<IncidentChange> refused = submit_alert(make_alert());
   ASSERT_FALSE(refused);
   EXPECT_THAT(refused.error().message, testing::HasSubstr("bifrost prefix add"));
