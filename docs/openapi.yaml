@@ -204,6 +204,10 @@ paths:
       summary: Get the whole incident with its timeline and notes, or its rates as CSV
       parameters:
         - {name: format, in: query, schema: {enum: [json, markdown, csv], default: json}}
+        - name: notes
+          in: query
+          description: "`all` adds the internal notes, except for a scoped token."
+          schema: {enum: [public, all], default: public}
       responses:
         "200":
           description: The export.
@@ -649,7 +653,7 @@ paths:
                   name: {type: string, description: The actor in the audit log.}
                   role: {enum: [operator, read_only]}
                   prefixes: {type: [array, "null"], items: {type: string}, description: The scope. Null for the whole member.}
-                  signed_in: {type: boolean, description: The token is a session.}
+                  signed_in: {type: boolean, description: The token is a session or a provider's token.}
                   asn: {type: integer}
                   member_name: {type: string}
                   unix_s: {type: number}
@@ -923,6 +927,7 @@ components:
           const: true
           description: In a list, for all but the latest 200 closed incidents. The incident's own routes have them.
         shared: {type: boolean, description: Only for a scoped token. This is its part of a wider incident.}
+        may_close: {type: boolean, description: "Only for a scoped token, and not in a list. Its scope allows the close."}
         shared_limits:
           type: array
           description: Only for a scoped token. The limits of a wider prefix that overlap this traffic.
@@ -1532,6 +1537,7 @@ components:
         observed_pps: {type: number}
         observed_bps: {type: number}
         tolerated_pps: {type: number}
+        tolerated_automatic: {const: true, description: The rate was returned to automatic.}
         baseline_pps: {type: number}
         peak_pps: {type: number}
         override: {$ref: "#/components/schemas/Override"}

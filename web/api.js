@@ -16,7 +16,7 @@ export class RefusalError extends Error {
 // The request may have reached the manager, and may still take effect.
 export class UnknownOutcomeError extends Error {}
 
-// The change is in force, but too few nodes have stored it.
+// Too few nodes have stored the change. The message says whether it is in force.
 export class UnconfirmedError extends UnknownOutcomeError {}
 
 export function hasToken() {
@@ -72,7 +72,7 @@ async function fetchText(method, path, body, entityTag) {
  * @param {string} path Relative to /v1/.
  * @returns {Promise<string | undefined>}
  */
-function fetchEntityTag(method, path) {
+export function fetchEntityTag(method, path) {
   // Alerts and revocations never wait for other nodes.
   const isUrgent = path === 'incidents' || (method === 'DELETE' && path.startsWith('leases'));
   return callApi('GET', `version?consistency=${isUrgent ? 'local' : 'quorum'}`)
@@ -84,10 +84,11 @@ function fetchEntityTag(method, path) {
  * @param {string} method
  * @param {string} path Relative to /v1/.
  * @param {object} [body]
+ * @param {string} [entityTag] The version of a change. By default, a new one.
  * @returns {Promise<any>}
  */
-export async function callApi(method, path, body) {
-  const entityTag = method === 'GET' ? undefined : await fetchEntityTag(method, path);
+export async function callApi(method, path, body, entityTag) {
+  if (method !== 'GET' && !entityTag) entityTag = await fetchEntityTag(method, path);
   return JSON.parse(await fetchText(method, path, body, entityTag));
 }
 

@@ -41,6 +41,7 @@ function renderDetail(record) {
   const facts = [
     record.match || record.vector || record.text,
     record.tolerated_pps !== undefined && `${formatRate(record.tolerated_pps)} tolerated`,
+    record.tolerated_automatic === true && 'automatic',
     record.peak_pps !== undefined && `peak ${formatRate(record.peak_pps)}`,
     override && `${override.link} of AS${override.asn}: ${formatOverride(override)}`,
   ];

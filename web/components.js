@@ -136,7 +136,7 @@ export function renderFilter(context, label) {
   /** @param {{target: HTMLInputElement}} event */
   const oninput = (event) => {
     context.controls.filter = event.target.value;
-    context.refresh();
+    context.render();
   };
   const value = context.controls.filter;
   return h('input', {type: 'search', 'aria-label': label, placeholder: label, value, oninput});
@@ -167,5 +167,5 @@ export function describeEmptyList(context, text) {
  */
 export function changeControls(context, change) {
   Object.assign(context.controls, change);
-  context.refresh();
+  context.render();
 }

@@ -17,7 +17,7 @@ const SUBMIT_DELAY_MS = 600;
 
 /** @param {unknown} error */
 function describeFailure(error) {
-  if (error instanceof UnconfirmedError) return `In force: ${error.message}.`;
+  if (error instanceof UnconfirmedError) return `Unconfirmed: ${error.message}.`;
   return error instanceof UnknownOutcomeError ?
     `The outcome is unknown: ${error.message}. The change may still take effect, so check the ` +
       'page or the audit log.' :

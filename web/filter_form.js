@@ -3,7 +3,7 @@ import {RefusalError} from './api.js';
 import {h} from './dom.js';
 
 /** @type {Record<string, string>} */
-const PLACEHOLDERS = {since: 'since: 2027-01-10, 24h', until: 'until'};
+const PLACEHOLDERS = {since: 'since: date or 24h', until: 'until'};
 
 /**
  * @param {string} hashPrefix What precedes the query in the location.

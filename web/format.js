@@ -94,9 +94,9 @@ export function formatConstant(name) {
 }
 
 /** @param {Override} override */
-export function formatOverride({mode, rate_pps: pps, rate_bps: bps}) {
+export function formatOverride({mode, rate_pps: pps, rate_bps: bps, requests}) {
   const rates = formatRates(pps, bps);
-  return rates === '' ? mode : `${mode} at ${rates}`;
+  return `${mode}${requests ? ' for the requests' : ''}${rates && ` at ${rates}`}`;
 }
 
 /** @param {LinkEvidence} evidence */

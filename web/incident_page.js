@@ -11,6 +11,7 @@ import {
   formatLink, formatOfferedRate, formatOverride, formatPercentage, formatRate, formatTime,
   MemberDirectory,
 } from './format.js';
+import {makeChangeSender, readAllSettings, readToleratedRate} from './incident_changes.js';
 import {
   openOverrideDialog, renderEntriesCard, renderLimitsCard, renderProposalsCard,
 } from './incident_tables.js';
@@ -21,7 +22,7 @@ import {readRateInput, renderRateInput} from './rate_input.js';
 import {renderReflectionCard} from './reflection_cards.js';
 import {
   countUnlimitedEntries, describeSourceState, getLinkKey, isLimited, isRedirectOverride,
-  listSources, sumShares,
+  listRequestLimits, listSources, sumLimitedShares,
 } from './sources.js';
 import {loadTimeline, renderTimelineCard, renderVolumeTile} from './timeline_card.js';
 
@@ -36,22 +37,29 @@ const SILENCE_CHOICES = [
  * @param {PageContext} context
  * @param {Incident} incident
  */
-function renderIncidentActions(context, incident) {
-  const path = `incidents/${incident.id}`;
-  const editToleratedRate = () => openDialog(context, {
+function openToleratedRateDialog(context, incident) {
+  const sendChange = makeChangeSender(incident, readToleratedRate);
+  const value = incident.tolerated_automatic ? '' : incident.tolerated_pps;
+  openDialog(context, {
     title: 'Change the tolerated rate',
     content: [
-      renderRateInput('Tolerated rate',
-        {placeholder: 'automatic', value: Math.ceil(incident.tolerated_pps)}),
+      renderRateInput('Tolerated rate', {placeholder: 'automatic', value}),
       renderNote('Flood traffic that may remain, shared among the entries. Leave it empty for ' +
         'the automatic rate.'),
     ],
     submitLabel: 'Change rate',
-    submit: async (values) => {
-      await callApi('PATCH', path, {tolerated_pps: readRateInput(values) || 'automatic'});
-    },
+    submit: async (values) =>
+      sendChange('PATCH', '', {tolerated_pps: readRateInput(values) || 'automatic'}),
   });
-  const confirmClosure = () => openDialog(context, {
+}
+
+/**
+ * @param {PageContext} context
+ * @param {Incident} incident
+ */
+function openCloseDialog(context, incident) {
+  const sendChange = makeChangeSender(incident, readAllSettings);
+  openDialog(context, {
     title: 'Close this incident?',
     content: [
       h('p', {}, `This withdraws every limit on ${incident.match}, at every ` +
@@ -61,14 +69,23 @@ function renderIncidentActions(context, incident) {
         SILENCE_CHOICES.map(([seconds, label]) => h('option', {value: seconds}, label)))),
     ],
     submitLabel: 'Close incident',
-    submit: async (values) => {
+    submit: (values) => {
       const silence = values.get('silence');
-      await callApi('DELETE', silence ? `${path}?silence_s=${silence}` : path);
+      return sendChange('DELETE', silence ? `?silence_s=${silence}` : '');
     },
   });
+}
+
+/**
+ * @param {PageContext} context
+ * @param {Incident} incident
+ */
+function renderIncidentActions(context, incident) {
   return [
-    renderMemberAction(context, 'secondary', 'Change tolerated rate', editToleratedRate),
-    renderAction(context, 'destructive', 'Close and remove limits', confirmClosure),
+    renderMemberAction(context, 'secondary', 'Change tolerated rate',
+      () => openToleratedRateDialog(context, incident)),
+    incident.may_close !== false && renderAction(context, 'destructive', 'Close and remove limits',
+      () => openCloseDialog(context, incident)),
   ];
 }
 
@@ -122,7 +139,8 @@ function renderClientsTile({handshakes_per_s: current, usual_handshakes_per_s: u
  */
 function renderClosedTiles(incident) {
   // Leases with the same link and match, as of merged incidents, share a rule and its counter.
-  const counts = new Map(incident.limits.filter((limit) => limit.dropped_packet_count !== undefined)
+  const counts = new Map([...incident.limits, ...listRequestLimits(incident)]
+    .filter((limit) => limit.dropped_packet_count !== undefined)
     .map((limit) => [`${getLinkKey(limit)} ${limit.match}`, Number(limit.dropped_packet_count)]));
   const dropCount = [...counts.values()].reduce((sum, count) => sum + count, 0);
   return h('div.tiles', {},
@@ -213,7 +231,8 @@ function isPending(member) {
  * @param {Source[]} sources
  */
 function renderOpenTiles(incident, sources) {
-  const limitCount = incident.limits.filter(isInForce).length;
+  const requestLimitCount = listRequestLimits(incident).filter(isInForce).length;
+  const limitCount = incident.limits.filter(isInForce).length + requestLimitCount;
   const isRedirected = !!incident.redirect && isInForce(incident.redirect);
   const unlimitedCount = countUnlimitedEntries(sources);
   const gapCount = incident.unreached.filter((member) => member.partial).length;
@@ -227,14 +246,15 @@ function renderOpenTiles(incident, sources) {
     renderEntryTile(incident.ingress),
     renderTile('Limited',
       unlimitedCount > 0 ? 'critical' : limitCount > 0 || isRedirected ? 'good' : 'neutral',
-      formatPercentage(sumShares(sources.filter(isLimited))),
+      formatPercentage(sumLimitedShares(incident, sources)),
       (isRedirected ? 'redirected to the scrubber; ' : '') +
       `${formatCount(limitCount, 'limit')} in force, ` +
+      (requestLimitCount > 0 ? `${requestLimitCount} of them on forged requests, ` : '') +
       `${formatCount(unlimitedCount, 'entry', 'entries')} without` +
       (incident.undecided.length > 0 ? `, ${incident.undecided.length} undecided` : '')),
     renderTile('Reaches the victim', 'neutral', formatDeliveredRate(incident),
-      `of ${formatOfferedRate(incident)}; ${formatRate(incident.tolerated_pps)} tolerated` +
-      describeBitRates(incident)),
+      `of ${formatOfferedRate(incident)}; ${formatRate(incident.tolerated_pps)} tolerated ` +
+      `(${incident.tolerated_automatic ? 'automatic' : 'set'})` + describeBitRates(incident)),
     renderClientsTile(incident),
     renderTile('Unknown', unknownCount > 0 ? 'warning' : 'neutral',
       formatCount(unknownCount, 'member'),
@@ -294,20 +314,23 @@ async function addRevocationIds(context, incident) {
 
 /**
  * @param {PageContext} context
- * @param {string} id
- * @returns {Promise<Content>}
+ * @param {string} id The identifier in the location.
+ * @param {Incident} incident
+ * @param {Timeline} timeline
+ * @returns {Content}
  */
-export async function loadIncidentPage(context, id) {
-  /** @type {Incident} */
-  const incident = await callApi('GET', `incidents/${encodeURIComponent(id)}`);
-  await addRevocationIds(context, incident);
-  const timeline = await loadTimeline(context, incident);
+function renderIncidentPage(context, id, incident, timeline) {
   const members = new MemberDirectory(incident.members);
   const sources = listSources(incident);
   const selected = sources.filter((source) => matchesFilter(context,
     members.getLabel(source.entry.asn), formatLink(source.entry), describeSourceState(source).text,
     source.entry.verdict, isLimited(source) ? 'limited' : 'not limited'));
   const drawn = selected.filter((source) => source.kind !== 'minor' || isLimited(source));
+  const limits = [
+    ...selected.flatMap((source) => source.limits),
+    ...listRequestLimits(incident).filter((limit) => matchesFilter(context, formatLink(limit),
+      members.getLabel(limit.asn), isInForce(limit) ? 'limited' : 'not limited')),
+  ];
   return [
     renderHeader(context, incident),
     renderSharedBanner(incident),
@@ -322,7 +345,20 @@ export async function loadIncidentPage(context, id) {
     renderProposalsCard(context, incident, members),
     incident.reflections.map((each) => renderReflectionCard(context, incident, each, members)),
     renderEntriesCard(context, incident, selected, members),
-    renderLimitsCard(context, incident, selected.flatMap((source) => source.limits), members),
+    renderLimitsCard(context, incident, limits, members),
     renderTimelineCard(context, id, timeline),
   ];
+}
+
+/**
+ * @param {PageContext} context
+ * @param {string} id
+ * @returns {Promise<PageRenderer>}
+ */
+export async function loadIncidentPage(context, id) {
+  /** @type {Incident} */
+  const incident = await callApi('GET', `incidents/${encodeURIComponent(id)}`);
+  await addRevocationIds(context, incident);
+  const timeline = await loadTimeline(context, incident);
+  return () => renderIncidentPage(context, id, incident, timeline);
 }

@@ -1,5 +1,4 @@
 // An incident's entries with their verdicts and overrides, and its limits with their effect.
-import {callApi} from './api.js';
 import {
   describeEmptyList, renderBadge, renderCard, renderFraction, renderMember, renderMemberAction,
   renderNote, renderTable,
@@ -7,8 +6,10 @@ import {
 import {openDialog} from './dialog.js';
 import {h} from './dom.js';
 import {
-  formatEvidence, formatLink, formatOfferedRate, formatOverride, formatPercentage, formatRate,
+  formatBitRate, formatEvidence, formatLink, formatOfferedRate, formatOverride, formatPercentage,
+  formatRate,
 } from './format.js';
+import {makeChangeSender, makeOverrideReader} from './incident_changes.js';
 import {
   formatRuleRate, renderCountdown, renderDropCount, renderLeaseActions, renderLeaseEvidence,
   renderLeaseRate, renderLeaseState,
@@ -35,6 +36,8 @@ const OVERRIDE_MODES = {
  */
 export function openOverrideDialog(context, incident, {entry, override}) {
   const {asn, link, direction} = entry;
+  const sendChange = makeChangeSender(incident, makeOverrideReader(entry));
+  const bitRate = override && override.rate_bps;
   openDialog(context, {
     title: `Override the decision on ${link} of AS${asn}`,
     content: [
@@ -45,14 +48,17 @@ export function openOverrideDialog(context, incident, {entry, override}) {
         }), label))),
       renderRateInput('Rate to order or pin',
         {placeholder: 'computed', value: override && override.rate_pps || ''}),
+      bitRate !== undefined && h('fieldset', {}, h('label', {},
+        h('input', {type: 'checkbox', name: 'keep_bit_rate', checked: true}),
+        `Keep the limit of ${formatBitRate(bitRate)}`)),
       renderNote("The link's member still checks the evidence and applies its own policy."),
     ],
     submitLabel: 'Apply',
     submit: async (values) => {
       const mode = values.get('mode');
-      const rate = mode === 'ordered' || mode === 'pinned' ? readRateInput(values) : null;
-      await callApi('POST', `incidents/${incident.id}/overrides`,
-        {asn, link, direction, mode, rate_pps: rate});
+      const rates = (mode === 'ordered' || mode === 'pinned') &&
+        {rate_pps: readRateInput(values), rate_bps: values.has('keep_bit_rate') ? bitRate : null};
+      await sendChange('POST', '/overrides', {asn, link, direction, mode, ...rates});
     },
   });
 }
@@ -101,15 +107,14 @@ export function renderEntriesCard(context, incident, sources, members) {
  * @param {Incident} incident
  * @param {Proposal} proposal
  */
-function openOrderDialog(context, incident, {asn, link, direction}) {
+function openOrderDialog(context, incident, proposal) {
+  const {asn, link, direction} = proposal;
+  const sendChange = makeChangeSender(incident, makeOverrideReader(proposal));
   openDialog(context, {
     title: `Order the proposed rules on ${link} of AS${asn}?`,
     content: renderNote("The link's member still checks the evidence and applies its own policy."),
     submitLabel: 'Order',
-    submit: async () => {
-      await callApi('POST', `incidents/${incident.id}/overrides`,
-        {asn, link, direction, mode: 'ordered'});
-    },
+    submit: () => sendChange('POST', '/overrides', {asn, link, direction, mode: 'ordered'}),
   });
 }
 

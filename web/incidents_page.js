@@ -11,12 +11,18 @@ import {
   formatCount, formatDeliveredRate, formatOfferedRate, formatPercentage, formatRate, formatTime,
 } from './format.js';
 import {readRateInput, renderRateInput} from './rate_input.js';
-import {countUnlimitedEntries, isLimited, listSources, sumShares} from './sources.js';
+import {countUnlimitedEntries, listSources, sumLimitedShares} from './sources.js';
 
 const HASH_PREFIX = '#/incidents/?';
 const VECTORS = [
   'tcp_syn', 'tcp_syn_ack', 'tcp_ack', 'tcp_rst', 'udp', 'dns_response', 'fragment', 'icmp', 'any',
 ];
+
+/** @param {{confirmed: boolean}} response To an alert. */
+function describeConfirmation({confirmed}) {
+  return confirmed ? '' : 'The incident is open, but not confirmed: too few nodes have stored ' +
+    'the alert, so a failure can lose it.';
+}
 
 /**
  * An alert's tolerated rate would replace that of an open incident, so only a repeated alert has
@@ -28,17 +34,14 @@ async function submitAlert(values) {
   const filter = {destination: values.get('destination'), vector: values.get('vector') || null};
   const incident = await callApi('POST', 'incidents', filter);
   location.hash = `#/incidents/${incident.id}`;
-  if (incident.shared) return '';
-  if (!incident.new) {
+  if (!incident.new && !incident.shared) {
     return `Incident ${incident.id} already covers this traffic. Its tolerated rate of ` +
-      `${formatRate(incident.tolerated_pps)} is unchanged.`;
+      `${formatRate(incident.tolerated_pps)} is unchanged. ${describeConfirmation(incident)}`;
   }
-  if (rate === null) {
-    return incident.confirmed ? '' : 'The incident is open, but not confirmed: too few nodes ' +
-      'have stored it, so a failure can lose it.';
-  }
-  return callApi('POST', 'incidents', {...filter, tolerated_pps: rate}).then(() => '',
-    (error) => `The incident is open, but its tolerated rate is not confirmed: ${error.message}.`);
+  if (rate === null) return describeConfirmation(incident);
+  return callApi('POST', 'incidents', {...filter, tolerated_pps: rate}).then(describeConfirmation,
+    (error) => `The incident is open, but its tolerated rate is not confirmed: ${error.message}. ` +
+      describeConfirmation(incident));
 }
 
 /** @param {PageContext} context */
@@ -100,7 +103,7 @@ function renderOpenIncidents(context, incidents) {
       formatCount(ingress.length, 'link'),
       renderNote(`${formatPercentage(ingress[0].share)} at AS${ingress[0].asn}`),
     ],
-    'Limited': (incident) => renderFraction(sumShares(listSources(incident).filter(isLimited))),
+    'Limited': (incident) => renderFraction(sumLimitedShares(incident, listSources(incident))),
     'Offered': formatOfferedRate,
     'Delivered': formatDeliveredRate,
     'Attention': renderWarnings,
@@ -111,24 +114,26 @@ function renderOpenIncidents(context, incidents) {
 /**
  * @param {PageContext} context
  * @param {IncidentSummary[]} incidents
+ * @param {boolean} isComplete False if there are further pages, which the filter does not search.
  */
-function renderClosedIncidents(context, incidents) {
+function renderClosedIncidents(context, incidents, isComplete) {
+  const emptyText = isComplete ? describeEmptyList(context, 'No closed incidents.') :
+    'Nothing on this page matches the filter. The form above searches all pages.';
   return renderTable(incidents, (incident) => incident.id, {
     'Traffic': renderIncidentLink,
     'Peak': (incident) => formatRate(incident.peak_pps),
     'Opened': renderOpening,
     'Closed': (incident) =>
       [formatTime(Number(incident.closed_unix_s)), renderNote(`by ${incident.closed_by}`)],
-  }, describeEmptyList(context, 'No closed incidents.'));
+  }, emptyText);
 }
 
 /**
  * @param {PageContext} context
  * @param {URLSearchParams} query
+ * @param {{incidents: IncidentSummary[], next: string | null}} page
  */
-async function loadIncidentCards(context, query) {
-  /** @type {{incidents: IncidentSummary[], next: string | null}} */
-  const {incidents, next} = await callApi('GET', `incidents?${query}`);
+function renderIncidentCards(context, query, {incidents, next}) {
   /** @param {string} state */
   const selectIncidents = (state) => incidents.filter((incident) =>
     incident.state === state && matchesFilter(context, incident.id, incident.match));
@@ -137,7 +142,7 @@ async function loadIncidentCards(context, query) {
       renderOpenIncidents(context, selectIncidents('open')),
       renderFilter(context, 'Filter by destination or vector')),
     renderCard(String(query) ? 'Closed' : 'Recently closed', [
-      renderClosedIncidents(context, selectIncidents('closed')),
+      renderClosedIncidents(context, selectIncidents('closed'), next === null),
       renderOlderLink(HASH_PREFIX, query, next),
     ]),
   ];
@@ -146,16 +151,22 @@ async function loadIncidentCards(context, query) {
 /**
  * @param {PageContext} context
  * @param {string} queryText The query of GET /v1/incidents.
- * @returns {Promise<Content>}
+ * @returns {Promise<PageRenderer>}
  */
 export async function loadIncidentsPage(context, queryText) {
   const query = new URLSearchParams(queryText);
   const {prefixes} = context.session;
-  return [
+  const renderCards = await callApi('GET', `incidents?${query}`).then(
+    (page) => () => renderIncidentCards(context, query, page),
+    (error) => {
+      const content = renderFilterError(error);
+      return () => content;
+    });
+  return () => [
     renderPageHeader('Incidents',
       `Floods toward ${prefixes ? prefixes.join(', ') : "this member's prefixes"}.`,
       renderAction(context, 'primary', 'Start incident', () => openAlertDialog(context))),
     renderFilterForm(HASH_PREFIX, query, ['destination', 'since', 'until']),
-    await loadIncidentCards(context, query).catch(renderFilterError),
+    renderCards(),
   ];
 }

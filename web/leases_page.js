@@ -39,7 +39,7 @@ function renderLeases(context, leases, members) {
 
 /**
  * @param {PageContext} context
- * @returns {Promise<Content>}
+ * @returns {Promise<PageRenderer>}
  */
 export async function loadLeasesPage(context) {
   const [ended, roster] =
@@ -54,7 +54,7 @@ export async function loadLeasesPage(context) {
     submitLabel: 'Revoke every limit',
     submit: () => submitRevocation('leases'),
   });
-  return [
+  return () => [
     renderPageHeader('Leases',
       'Limits in this network. Each one expires by itself unless its requester renews it.',
       renderAction(context, 'destructive', 'Revoke all', confirmRevocation)),

@@ -15,6 +15,8 @@ import {loadLeasesPage} from './leases_page.js';
 import {completeSignIn, renderSignIn} from './sign_in.js';
 
 const POLL_INTERVAL_MS = 1000;
+// A poll makes two reads, and all tabs of a customer share a quota of 10 a second.
+const SCOPED_POLL_INTERVAL_MS = 2000;
 /** @type {PageContext['controls']} */
 const DEFAULT_CONTROLS =
   {filter: '', showsAll: false, showsBitRate: false, selectedLink: '', timeline: null};
@@ -23,8 +25,10 @@ const root = /** @type {HTMLElement} */ (document.getElementById('page'));
 let controls = {...DEFAULT_CONTROLS};
 /** @type {PageContext | null} */
 let lastContext = null;
-/** @type {Content} */
-let lastContent = null;
+/** @type {PageRenderer | null} */
+let lastRenderer = null;
+// Why the last refresh failed, or ''.
+let refreshProblem = '';
 let refreshCount = 0;
 let pollTimer = 0;
 let hasProvider = false;
@@ -40,35 +44,56 @@ function renderNotFoundPage(reason) {
   return renderPageHeader('Not found', reason, h('a', {href: '#/incidents'}, 'List the incidents'));
 }
 
-/** @param {PageContext} context */
+/**
+ * For a page without controls.
+ * @param {Content} content
+ * @returns {PageRenderer}
+ */
+function makeRenderer(content) {
+  return () => content;
+}
+
+/**
+ * @param {PageContext} context
+ * @returns {Promise<PageRenderer>}
+ */
 async function loadPage(context) {
   const {section, argument} = parseLocation();
   const {status} = context;
   if (status !== null) {
     if (section === 'leases') return loadLeasesPage(context);
-    if (section === 'health') return renderHealthPage({...context, status});
-    if (section === 'alliance') return loadAlliancePage();
-    if (section === 'audit') return loadAuditPage(argument);
+    if (section === 'health') return () => renderHealthPage({...context, status});
+    if (section === 'alliance') return loadAlliancePage().then(makeRenderer);
+    if (section === 'audit') return loadAuditPage(argument).then(makeRenderer);
   }
-  if (section !== 'incidents') return renderNotFoundPage(`There is no page ${location.hash}.`);
+  if (section !== 'incidents') {
+    return makeRenderer(renderNotFoundPage(`There is no page ${location.hash}.`));
+  }
   if (!argument || argument.startsWith('?')) return loadIncidentsPage(context, argument);
   return loadIncidentPage(context, argument).catch((error) => {
     if (!(error instanceof RefusalError && error.code === 'not_found')) throw error;
-    return renderNotFoundPage(`This manager has no incident ${argument}.`);
+    return makeRenderer(renderNotFoundPage(`This manager has no incident ${argument}.`));
   });
 }
 
 function showSignIn() {
   /** @param {unknown} error */
   const onError = (error) => discardToken(`Cannot sign in: ${formatError(error)}.`);
-  patchChildren(root, renderSignIn(signInProblem, hasProvider, {onToken: refresh, onError}));
+  const onToken = () => {
+    signInProblem = refreshProblem = '';
+    showSignIn();
+    refresh();
+  };
+  const problem = refreshProblem ? `Cannot sign in: ${refreshProblem}.` : signInProblem;
+  patchChildren(root, renderSignIn(problem, hasProvider, {onToken, onError}));
 }
 
 function discardToken(problem = '') {
   clearToken();
   clearTimeout(pollTimer);
   ++refreshCount;
-  lastContext = lastContent = null;
+  lastContext = lastRenderer = null;
+  refreshProblem = '';
   controls = {...DEFAULT_CONTROLS};
   signInProblem = problem;
   showSignIn();
@@ -117,18 +142,20 @@ async function loadContext() {
   const [status, {leases, complete}] = session.prefixes === null ?
     await Promise.all([callApi('GET', 'status'), callApi('GET', 'leases')]) :
     [null, {leases: [], complete: true}];
-  return {session, status, leases, hasAllLeases: complete, controls, refresh};
+  return {session, status, leases, hasAllLeases: complete, controls, refresh, render: showPage};
 }
 
-/** @param {string} problem Why the last refresh failed, or ''. */
-function renderPage(problem) {
-  const status = lastContext && lastContext.status;
-  const staleNote = lastContext && lastContent ?
-    ` Showing data from ${formatTime(lastContext.session.unix_s)}.` : '';
+/**
+ * @param {PageContext} context
+ * @param {string} problem Why the last refresh failed, or ''.
+ */
+function renderPage(context, problem) {
+  const {status, session} = context;
+  const staleNote = lastRenderer ? ` Showing data from ${formatTime(session.unix_s)}.` : '';
   /** @type {(severity: Severity, text: string) => Content} */
   const renderBanner = (severity, text) => h(`p.banner.${severity}`, {role: 'alert'}, text);
   return [
-    lastContext && renderNavigation(lastContext),
+    renderNavigation(context),
     h('div.banners', {},
       problem !== '' && renderBanner('critical', `Cannot refresh: ${problem}.${staleNote}`),
       status && status.errors.map((error) => renderBanner('critical', `Error: ${error}.`)),
@@ -136,10 +163,17 @@ function renderPage(problem) {
         'This replica cannot confirm that its incidents and audit log are current.'),
       status && !status.has_quorum && renderBanner('warning',
         'Too few managers and enforcers are available. Changes apply, but are not confirmed.'),
-      lastContext && !lastContext.hasAllLeases && renderBanner('warning',
+      !context.hasAllLeases && renderBanner('warning',
         'An enforcer or its router does not answer. It may hold leases that are not shown.')),
-    h(problem ? 'main.stale' : 'main', {}, lastContent),
+    h(problem ? 'main.stale' : 'main', {},
+      lastRenderer ? lastRenderer() : h('p.empty', {}, 'Waiting for the manager.')),
   ];
+}
+
+// Shows the data of the last refresh, with the current controls.
+function showPage() {
+  if (lastContext) patchChildren(root, renderPage(lastContext, refreshProblem));
+  else showSignIn();
 }
 
 // A refresh supersedes the earlier ones that are still waiting for the manager.
@@ -152,9 +186,9 @@ async function refresh() {
     const context = await loadContext();
     if (refreshNumber !== refreshCount) return;
     lastContext = context;
-    const content = await loadPage(lastContext);
+    const renderer = await loadPage(lastContext);
     if (refreshNumber !== refreshCount) return;
-    lastContent = content;
+    lastRenderer = renderer;
   } catch (error) {
     if (refreshNumber !== refreshCount) return;
     if (error instanceof RefusalError && error.code === 'unauthorized') {
@@ -167,8 +201,10 @@ async function refresh() {
     }
     problem = formatError(error);
   }
-  pollTimer = setTimeout(refresh, POLL_INTERVAL_MS);
-  patchChildren(root, renderPage(problem));
+  const isScoped = lastContext !== null && lastContext.status === null;
+  pollTimer = setTimeout(refresh, isScoped ? SCOPED_POLL_INTERVAL_MS : POLL_INTERVAL_MS);
+  refreshProblem = problem;
+  showPage();
 }
 
 window.onhashchange = ({oldURL, newURL}) => {
@@ -176,8 +212,9 @@ window.onhashchange = ({oldURL, newURL}) => {
   // A list's filter is part of the location, and its form keeps the focus.
   const keepsList = [/#\/audit/, /^[^#]*(#\/incidents(\/\?.*)?)?$/]
     .some((pattern) => pattern.test(oldURL) && pattern.test(newURL));
-  if (!keepsList) lastContent = null;
-  if (hasToken()) patchChildren(root, renderPage(''));
+  if (!keepsList) lastRenderer = null;
+  if (hasToken()) showPage();
+  window.scrollTo(0, 0);
   synchronizeFilterForm(parseLocation().argument);
   refresh();
 };

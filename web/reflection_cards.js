@@ -1,5 +1,4 @@
 // The forged requests of a reflection: at the victim, and on this member's own links.
-import {callApi} from './api.js';
 import {
   renderBadge, renderCard, renderMember, renderMemberAction, renderNote, renderReportButton,
   renderTable,
@@ -9,6 +8,7 @@ import {h} from './dom.js';
 import {
   formatConstant, formatCount, formatEvidence, formatLink, formatRate, formatTime,
 } from './format.js';
+import {makeChangeSender, makeOverrideReader} from './incident_changes.js';
 import {renderDropCount, renderLeaseState} from './lease_controls.js';
 
 /** @typedef {import('./format.js').MemberDirectory} MemberDirectory */
@@ -34,6 +34,7 @@ function renderRequestAction(context, incident, entry) {
   if (state === 'ended' || entry.origin === 'boundary' || incident.mode === 'observe') return false;
   const [label, mode] = state === 'proposed' ? ['Order', 'ordered'] :
     state === 'lifted' ? ['Reset', 'automatic'] : ['Lift', 'lifted'];
+  const sendChange = makeChangeSender(incident, makeOverrideReader(entry));
   return renderMemberAction(context, 'secondary', label, () => openDialog(context, {
     title: `${label} the limit on the requests at ${link} of AS${asn}?`,
     content: [
@@ -41,10 +42,7 @@ function renderRequestAction(context, incident, entry) {
       entry.risk !== null && renderNote(`${entry.explanation} The rule drops what it matches.`),
     ],
     submitLabel: label,
-    submit: async () => {
-      await callApi('POST', `incidents/${incident.id}/overrides`,
-        {asn, link, direction, mode, requests: true});
-    },
+    submit: () => sendChange('POST', '/overrides', {asn, link, direction, mode, requests: true}),
   }));
 }
 

@@ -1,6 +1,6 @@
 // The sign-in page, and the browser's part of OpenID Connect's authorization code flow with PKCE.
 // The manager redeems the code, so the console calls no other origin.
-import {callPublicApi, storeToken} from './api.js';
+import {callPublicApi, hasToken, storeToken} from './api.js';
 import {renderBrand, renderNote} from './components.js';
 import {h} from './dom.js';
 
@@ -82,5 +82,6 @@ export function renderSignIn(problem, hasProvider, {onToken, onError}) {
       {name: 'token', type: 'password', required: true, autofocus: true, pattern: '[ -~]+'})),
     renderNote("The content of a token file named in this manager's configuration."),
     h('p.problem', {role: 'alert', hidden: !problem}, problem),
+    h('p.notice', {role: 'status', hidden: !hasToken() || problem !== ''}, 'Signing in.'),
     h(hasProvider ? 'button.secondary' : 'button.primary', {}, 'Sign in'));
 }

@@ -7,7 +7,7 @@ const UNTRACED_ENTRY = {
   explanation: '', offered_unknown: true, limit_state: null,
 };
 
-/** @param {Entry | Limit | Override | Proposal} item */
+/** @param {{asn: number, link: string, direction: string}} item */
 export function getLinkKey(item) {
   return `${item.asn} ${item.link} ${item.direction}`;
 }
@@ -75,6 +75,26 @@ export function countUnlimitedEntries(sources) {
     kind !== 'boundary' && ['unlimited', 'ineffective'].includes(entry.limit_state || '')).length;
 }
 
+/**
+ * @param {IncidentSummary} incident
+ * @returns {Limit[]} The limits on the forged requests of its reflections.
+ */
+export function listRequestLimits({reflections}) {
+  return reflections.flatMap(({entries}) => entries).flatMap(({asn, limit}) => limit === null ? [] :
+    [{...limit, asn, matched_pps: null, legitimate_loss_fraction: null, harmful: false}]);
+}
+
+/**
+ * An entry of a reflection's replies needs no rule once a limit on the requests has ended them.
+ * @param {IncidentSummary} incident
+ * @param {Source[]} sources
+ */
+export function sumLimitedShares(incident, sources) {
+  const hasRequestLimit = listRequestLimits(incident).some(isInForce);
+  return sumShares(sources.filter((source) => isLimited(source) ||
+    (hasRequestLimit && source.kind === 'ingress' && source.entry.limit_state === 'no_flood')));
+}
+
 /** @param {Source[]} sources */
 export function sumShares(sources) {
   return sources.reduce((sum, source) => sum + source.entry.share, 0);
@@ -96,7 +116,10 @@ export function describeSourceState(source) {
     return {severity: getLeaseSeverity(limit), text};
   }
   if (isLimited(source)) return {severity: 'good', text: 'limited'};
-  if (source.kind === 'ingress') return {severity: 'critical', text: 'not limited'};
+  if (source.kind === 'ingress') {
+    return source.entry.limit_state === 'no_flood' ?
+      {severity: 'neutral', text: 'flood has ended'} : {severity: 'critical', text: 'not limited'};
+  }
   if (source.kind === 'boundary' || source.kind === 'undecided') {
     return {severity: 'warning', text: source.kind};
   }

@@ -9,7 +9,6 @@ import {formatByteCount, formatConstant, formatCount, formatTime} from './format
 
 // The manager may have to read the event log for it.
 const TIMELINE_POLL_INTERVAL_MS = 5000;
-const MAX_NOTE_LENGTH = 4096;
 const EXPORT_FORMATS = [['Markdown', 'markdown', 'md'], ['JSON', 'json', 'json'],
   ['Rates CSV', 'csv', 'csv']];
 
@@ -27,7 +26,8 @@ const EVENT_SEVERITIES = {
  */
 export async function loadTimeline({controls}, incident) {
   const key = JSON.stringify([
-    incident.id, incident.state, incident.overrides, incident.limits.map((limit) => limit.state),
+    incident.id, incident.merged_ids, incident.state, incident.overrides,
+    incident.limits.map((limit) => limit.state),
   ]);
   const cached = controls.timeline;
   if (cached && cached.key === key && performance.now() - cached.time < TIMELINE_POLL_INTERVAL_MS) {
@@ -39,23 +39,43 @@ export async function loadTimeline({controls}, incident) {
 }
 
 /**
- * @param {PageContext} context
- * @param {string} id Any identifier of the incident. A customer sees the notes of its own ones.
+ * A customer sees only the notes of the alerts within its prefixes. The field's value is the
+ * identifier that gets a public note.
+ * @param {string} id
+ * @param {Timeline} timeline
  */
-function openNoteDialog(context, id) {
+function renderAudienceField(id, {events}) {
+  const alerts = new Map(events.filter((event) => event.incident_id !== undefined)
+    .map((event) => [event.destination, event]));
+  if (alerts.size < 2) {
+    return h('fieldset', {}, h('label', {},
+      h('input', {type: 'checkbox', name: 'public', value: id}),
+      `Show it to the customer that has all of ${[...alerts.keys()].join()}`));
+  }
+  return h('label', {}, 'Show it to a customer', h('select', {name: 'public'},
+    h('option', {value: ''}, 'No, keep it internal'),
+    [...alerts.values()].map((alert) => h('option', {value: String(alert.incident_id)},
+      `The one that has all of ${alert.destination} (alerted by ${alert.actor})`))));
+}
+
+/**
+ * @param {PageContext} context
+ * @param {string} id Any identifier of the incident.
+ * @param {Timeline} timeline
+ */
+function openNoteDialog(context, id, timeline) {
   openDialog(context, {
     title: 'Add a note',
     content: [
-      h('label', {}, 'Note',
-        h('textarea', {name: 'text', required: true, rows: 5, maxlength: MAX_NOTE_LENGTH})),
-      context.status !== null && h('fieldset', {}, h('label', {},
-        h('input', {type: 'checkbox', name: 'public'}), 'Show it to the customer')),
+      h('label', {}, 'Note', h('textarea', {name: 'text', required: true, rows: 5})),
+      context.status !== null && renderAudienceField(id, timeline),
       renderNote('A note cannot be changed or deleted.'),
     ],
     submitLabel: 'Save note',
     submit: async (values) => {
-      await callApi('POST', `incidents/${id}/notes`,
-        {text: values.get('text'), public: values.has('public')});
+      const publicId = values.get('public');
+      await callApi('POST', `incidents/${publicId || id}/notes`,
+        {text: values.get('text'), public: Boolean(publicId)});
       context.controls.timeline = null;
     },
   });
@@ -89,5 +109,7 @@ export function renderTimelineCard(context, id, timeline) {
   ], h('div.actions', {},
     EXPORT_FORMATS.map(([label, format, extension]) => renderDownloadButton(label,
       `incidents/${id}/export?format=${format}`, `incident-${id}-export.${extension}`)),
-    renderAction(context, 'primary', 'Add note', () => openNoteDialog(context, id))));
+    events.some((event) => event.public === false) && renderDownloadButton('With internal notes',
+      `incidents/${id}/export?format=markdown&notes=all`, `incident-${id}-internal.md`),
+    renderAction(context, 'primary', 'Add note', () => openNoteDialog(context, id, timeline))));
 }

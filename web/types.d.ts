@@ -163,7 +163,10 @@ interface RatePoint {
 
 interface IncidentSummary {
   id: string;
+  merged_ids: string[];
   match: string;
+  destination: string;
+  vector_pending: boolean;
   state: 'open' | 'closed';
   opened_unix_s: number;
   opened_by: string;
@@ -204,6 +207,8 @@ interface Incident extends IncidentSummary, DestinationSettings {
   rate_history: RatePoint[];
   members: Member[];
   volumes: Volumes | null;
+  tolerated_automatic: boolean;
+  may_close?: boolean;
 }
 
 interface Volumes {
@@ -216,7 +221,15 @@ interface Volumes {
 }
 
 interface Timeline {
-  events: {unix_s: number; event: string; text: string; actor?: string; public?: boolean}[];
+  events: {
+    unix_s: number;
+    event: string;
+    text: string;
+    actor?: string;
+    public?: boolean;
+    incident_id?: string;
+    destination?: string;
+  }[];
   truncated: boolean;
 }
 
@@ -314,6 +327,7 @@ interface AuditRecord {
   action: string;
   incident_id?: string;
   tolerated_pps?: number;
+  tolerated_automatic?: true;
   peak_pps?: number;
   leases?: Lease[];
   text?: string;
@@ -332,6 +346,9 @@ interface VirtualElement {
 
 // `false` and null render nothing.
 type Content = VirtualElement | string | number | false | null | Content[];
+
+// Renders the data that a page has loaded, again after each change of its controls.
+type PageRenderer = () => Content;
 
 type Severity = 'good' | 'warning' | 'critical' | 'neutral';
 
@@ -358,4 +375,5 @@ interface PageContext {
     timeline: {key: string; value: Timeline; time: number} | null;
   };
   refresh: () => Promise<void>;
+  render: () => void;  // Without a request.
 }

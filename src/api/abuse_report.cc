@@ -4,8 +4,8 @@
 
 #include <map>
 #include <ranges>
-#include <tuple>
 
+#include "api/drop_total.h"
 #include "api/incident_report.h"
 #include "api/resources.h"
 #include "api/sample_header.h"
@@ -16,51 +16,6 @@
 
 namespace bifrost {
 namespace {
-
-// Concurrent leases with the same match share one rule, and each of them reports its counter.
-class DropTotal {
- public:
-  void add_status(const wire::LeaseStatus& status) {
-    const std::string& id = status.lease_id();
-    const wire::Limit& limit = status.limit();
-    std::set<std::string>& holder_ids =
-        holder_ids_[{limit.link(), limit.direction(), limit.filter().SerializeAsString()}];
-    if (!counter_indexes_.contains(id) || (has_rule(status.state()) && !holder_ids.contains(id))) {
-      counter_indexes_[id] =
-          holder_ids.empty() ? next_counter_index_++ : counter_indexes_.at(*holder_ids.begin());
-    }
-    // The replicas' records may be out of order, so an identifier overrules their sequence.
-    if (const uint64_t counter_id = status.drop_counter_id()) {
-      size_t& index = counter_indexes_.at(id);
-      if (!indexes_by_counter_id_.contains(counter_id) && identified_indexes_.contains(index))
-        index = next_counter_index_++;
-      index = indexes_by_counter_id_.try_emplace(counter_id, index).first->second;
-      identified_indexes_.insert(index);
-    }
-    if (has_rule(status.state())) {
-      holder_ids.insert(id);
-    } else {
-      holder_ids.erase(id);
-    }
-    if (!status.has_dropped_packet_count()) return;
-    uint64_t& count = counts_[counter_indexes_.at(id)];
-    count = std::max(count, status.dropped_packet_count());
-  }
-
-  std::optional<uint64_t> sum_counts() const {
-    std::optional<uint64_t> total;
-    for (const uint64_t count : counts_ | std::views::values) total = total.value_or(0) + count;
-    return total;
-  }
-
- private:
-  std::map<std::tuple<std::string, int, std::string>, std::set<std::string>> holder_ids_;
-  std::map<std::string, size_t> counter_indexes_;  // By lease id.
-  std::map<size_t, uint64_t> counts_;              // One for each installation of a rule.
-  std::map<uint64_t, size_t> indexes_by_counter_id_;
-  std::set<size_t> identified_indexes_;
-  size_t next_counter_index_ = 0;
-};
 
 // One lease over time. Its drop counter restarts when the rule is installed again.
 class LeaseHistory {

@@ -1,5 +1,6 @@
 #include "api/list_filter.h"
 #include "api/merged_incident_search.h"
+#include "api/record_order.h"
 #include "api/resources.h"
 #include "api/route.h"
 #include "common/protocol_limits.h"
@@ -145,17 +146,27 @@ class AuditFilter {
   ListFilter list_filter_;
 };
 
+HttpResponse make_audit_page(std::vector<wire::Event> events, size_t page_size,
+                             HistoryState history) {
+  const Json next = events.size() == page_size ? Json(format_cursor(events.back())) : Json();
+  remove_repeated_notes(events);
+  std::vector<wire::Event*> pointers;
+  pointers.reserve(events.size());
+  for (wire::Event& event : events) pointers.push_back(&event);
+  sort_settings_by_version(pointers, /*adjusts_times=*/false);
+  return make_json_response({{"records", convert_all(events, convert_audit_record)},
+                             {"next", next},
+                             {"history", to_string(history)}});
+}
+
 void send_audit_page(Manager& manager, const AuditFilter& is_selected, EventOrder end,
                      size_t page_size, const ApiReply& reply) {
   const auto send_page = [reply, page_size, is_selected, history = manager.get_log().get_state()](
                              Result<std::vector<wire::Event>> result) {
     if (!result) return reply.send_error(result.error());
     std::erase_if(*result, std::bind_front(&AuditFilter::precedes_start, std::cref(is_selected)));
-    reply.send([events = std::move(*result), page_size, history] {
-      return make_json_response(
-          {{"records", convert_all(events, convert_audit_record)},
-           {"next", events.size() == page_size ? Json(format_cursor(events.back())) : Json()},
-           {"history", to_string(history)}});
+    reply.send([events = std::move(*result), page_size, history]() mutable {
+      return make_audit_page(std::move(events), page_size, history);
     });
   };
   auto& log = manager.get_log();

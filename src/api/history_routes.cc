@@ -62,8 +62,10 @@ std::string format_rate_csv(const Json& rate_history) {
   return text;
 }
 
-HttpResponse make_export_response(std::string_view format, const IncidentHistory& history,
-                                  const IncidentConverter& converter) {
+HttpResponse make_export_response(std::string_view format, bool includes_internal_notes,
+                                  IncidentHistory history, const IncidentConverter& converter) {
+  if (!includes_internal_notes)
+    std::erase_if(history.notes, [](const wire::IncidentNote& note) { return !note.is_public(); });
   const Json incident = converter.convert(history.incident);
   if (format == "csv")
     return {200, format_rate_csv(incident.at("rate_history")), "text/csv; charset=utf-8"};
@@ -80,8 +82,9 @@ HttpResponse make_export_response(std::string_view format, const IncidentHistory
 
 Result<> export_incident(Manager& manager, const ApiCall& call) {
   BIFROST_ASSIGN(const auto format, call.get_choice("format", {"json", "markdown", "csv"}));
+  BIFROST_ASSIGN(const auto notes, call.get_choice("notes", {"public", "all"}));
   return send_incident_history(manager, call, format != "csv",
-                               std::bind_front(make_export_response, format));
+                               std::bind_front(make_export_response, format, notes == "all"));
 }
 
 Result<> list_notes(Manager& manager, const ApiCall& call) {
@@ -116,20 +119,21 @@ Result<> add_note(Manager& manager, const ApiCall& call) {
 }  // namespace
 
 void add_history_routes(std::vector<Route>& routes) {
-  const auto add_read_route = [&](std::string_view path, auto handle, bool has_format) {
-    Route& route = routes.emplace_back(Route{.method = "GET",
-                                             .path = path,
-                                             .handle = handle,
-                                             .access = Access::kReadOnly,
-                                             .needs_history = true,
-                                             .scoped_access = ScopedAccess::kIncident});
-    if (has_format) route.query_names = {"format"};
+  const auto add_read_route = [&](std::string_view path, auto handle,
+                                  std::vector<std::string_view> query_names = {}) {
+    routes.push_back({.method = "GET",
+                      .path = path,
+                      .handle = handle,
+                      .access = Access::kReadOnly,
+                      .query_names = std::move(query_names),
+                      .needs_history = true,
+                      .scoped_access = ScopedAccess::kIncident});
   };
-  add_read_route("/v1/incidents/{id}", get_incident, false);
-  add_read_route("/v1/incidents/{id}/report", get_report, true);
-  add_read_route("/v1/incidents/{id}/timeline", get_timeline, false);
-  add_read_route("/v1/incidents/{id}/export", export_incident, true);
-  add_read_route("/v1/incidents/{id}/notes", list_notes, false);
+  add_read_route("/v1/incidents/{id}", get_incident);
+  add_read_route("/v1/incidents/{id}/report", get_report, {"format"});
+  add_read_route("/v1/incidents/{id}/timeline", get_timeline);
+  add_read_route("/v1/incidents/{id}/export", export_incident, {"format", "notes"});
+  add_read_route("/v1/incidents/{id}/notes", list_notes);
   routes.push_back({.method = "POST",
                     .path = "/v1/incidents/{id}/notes",
                     .handle = add_note,

@@ -1,5 +1,6 @@
 #include "api/incident_history.h"
 
+#include "api/record_order.h"
 #include "api/route_state.h"
 #include "common/protocol_limits.h"
 #include "incident/findings/stored_findings.h"
@@ -60,6 +61,10 @@ class HistoryScan {
     return restored_catalog_ ? &*restored_catalog_ : nullptr;
   }
   void move_commands(IncidentHistory& history) {
+    std::vector<wire::Event*> events;
+    events.reserve(commands_.size());
+    for (IncidentCommand& command : commands_) events.push_back(&command.event);
+    sort_settings_by_version(events, /*adjusts_times=*/true);
     history.commands = std::move(commands_);
     history.is_truncated = is_truncated_;
   }
@@ -106,7 +111,8 @@ Result<IncidentHistory> build_history(Manager& manager, const Principal& token,
   const IncidentService& incidents = manager.get_incidents();
   const IncidentCatalog& catalog = incidents.get_catalog();
   BIFROST_ASSIGN(const IncidentRecord* root, find_visible_root(manager, token, id));
-  IncidentHistory history{.notes = list_visible_notes(catalog, *root, token)};
+  IncidentHistory history;
+  history.notes = list_visible_notes(catalog, *root, token);
   const IncidentCatalog* restored = scan.get_restored_catalog();
   if (const IncidentRecord* restored_root = restored ? restored->find_record(root->id) : nullptr) {
     history.incident = IncidentReader(*restored, token.scope.get(),

@@ -42,6 +42,9 @@ ChangeCallback make_change_callback(Manager& manager, const ApiCall& call,
           incident = IncidentReader(manager, token, false).read_incident(**root);
         } else {
           incident.view = std::move(result->incident);
+          const IncidentCatalog& catalog = manager.get_incidents().get_catalog();
+          if (const IncidentRecord* primary = catalog.find_primary(incident.view.id))
+            set_first_opening(catalog, *primary, incident.view);
         }
         reply.send([converter = IncidentConverter(manager), incident = std::move(incident),
                     change = std::move(*result), subject] {

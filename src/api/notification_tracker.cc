@@ -10,6 +10,7 @@
 #include "api/timeline.h"
 #include "api/timeline_report.h"
 #include "api/verdict_text.h"
+#include "common/protocol_limits.h"
 #include "evidence/round_result.h"
 
 namespace bifrost {
@@ -51,6 +52,7 @@ std::vector<Json> NotificationTracker::find_notifications(
     return condition.is_sent || condition.flood_number ? !subject_ids.contains(condition.subject_id)
                                                        : condition.last_seen_time != now;
   });
+  previous_poll_time_ = now;
   return notifications;
 }
 
@@ -68,12 +70,20 @@ std::optional<std::string> NotificationTracker::observe_flood_condition(
                                                 now - known->second.last_seen_time > hold_time) {
     known->second.start_time = now;
     known->second.is_sent = false;
+    known->second.has_returned |=
+        previous_poll_time_ - known->second.last_seen_time > kEvidenceWindow;
   }
   if (!observe_condition(key, incident_id, hold_time, now)) return std::nullopt;
   // Receivers discard a repeated `id`, and the replicas agree on the number of floods.
   const size_t flood_number = std::max<size_t>(1, count_floods_(incident_id));
-  if (std::exchange(conditions_.at(key).flood_number, flood_number) == flood_number)
-    return std::nullopt;
+  Condition& condition = conditions_.at(key);
+  const bool has_returned = std::exchange(condition.has_returned, false);
+  if (std::exchange(condition.flood_number, flood_number) == flood_number) {
+    // The timeline has one flood for as long as any vector lasts.
+    if (!has_returned) return std::nullopt;
+    return fmt::format("{}@{}.{}", key, flood_number, ++condition.return_count);
+  }
+  condition.return_count = 0;
   return flood_number == 1 ? key : fmt::format("{}@{}", key, flood_number);
 }
 

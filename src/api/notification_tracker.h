@@ -49,6 +49,8 @@ class NotificationTracker {
     TimePoint last_seen_time;
     bool is_sent = false;
     std::optional<size_t> flood_number;  // Of the latest notification of a flood's condition.
+    size_t return_count = 0;             // Within that flood.
+    bool has_returned = false;           // After an absence that ends a flood.
   };
 
   // Returns true once, when the condition has lasted for `hold_time`.
@@ -67,6 +69,7 @@ class NotificationTracker {
 
   WallTime start_time_;
   FloodCounter count_floods_;
+  TimePoint previous_poll_time_;
   std::map<std::string, Condition> conditions_;
   std::set<std::string> reported_closed_ids_;
 };

@@ -137,6 +137,8 @@ Json convert_incident_event(const wire::IncidentEvent& event) {
       return {{"action", "incident_closed"}};
     case wire::IncidentEvent::kToleratedPps:
       return {{"action", "tolerated_rate_set"}, {"tolerated_pps", event.tolerated_pps()}};
+    case wire::IncidentEvent::kClearsToleratedRate:
+      return {{"action", "tolerated_rate_set"}, {"tolerated_automatic", true}};
     case wire::IncidentEvent::kInferredVector:
       return {{"action", "vector_inferred"}, {"vector", to_string(event.inferred_vector())}};
     case wire::IncidentEvent::kLinkOverride:

@@ -1,6 +1,7 @@
 // The routes about forged sources: on this member's links, and of this member's prefixes.
 #include <ranges>
 
+#include "api/drop_total.h"
 #include "api/reflection_resources.h"
 #include "api/resources.h"
 #include "api/route.h"
@@ -36,14 +37,11 @@ class SpoofingLink {
       sources_.insert(*source);
     }
     for (const wire::Peer& peer : status.peers()) merge_peer(peer, peers_);
-    uint64_t& drop_count = drop_counts_[{status.lease_id(), status.drop_counter_id()}];
-    drop_count = std::max(drop_count, status.dropped_packet_count());
+    drop_total_.add_status(status);
   }
   void mark_active() { is_active_ = true; }
 
   Json convert(const std::string& link, Direction direction) const {
-    uint64_t drop_count = 0;
-    for (const uint64_t count : drop_counts_ | std::views::values) drop_count += count;
     Json json = {{"link", link},
                  {"direction", to_string(direction)},
                  {"active", is_active_},
@@ -53,7 +51,7 @@ class SpoofingLink {
                  {"requester_asns", requester_asns_},
                  {"sources", convert_prefixes({sources_.begin(), sources_.end()})},
                  {"ports", ports_},
-                 {"dropped_packet_count", drop_count},
+                 {"dropped_packet_count", drop_total_.sum_counts().value_or(0)},
                  {"lease_id", lease_id_}};
     if (!peers_.empty()) json["peers"] = convert_all(peers_, convert_peer);
     return json;
@@ -69,7 +67,7 @@ class SpoofingLink {
   std::set<uint32_t> ports_;
   std::set<Prefix> sources_;
   Peers peers_;
-  std::map<std::pair<std::string, uint64_t>, uint64_t> drop_counts_;  // By lease and counter.
+  DropTotal drop_total_;
 };
 
 // `events` are newest first.

@@ -43,7 +43,7 @@ Json convert_opening(const IncidentOpening& opening, bool is_first) {
 Json convert_command(const IncidentCommand& command) {
   const wire::IncidentEvent& change = command.event.incident();
   const Json record = convert_audit_record(command.event);
-  std::string name = record.at("action");
+  const std::string name = record.at("action");
   std::string text;
   if (change.has_repeated_alert()) {
     text = "Alert repeated for " + describe_traffic(record);
@@ -56,7 +56,6 @@ Json convert_command(const IncidentCommand& command) {
     text = fmt::format("Override for link {} of AS{}: {}", bifrost::describe_link(choice),
                        change.link_override().asn(), describe_override(choice));
   } else {
-    name = "tolerated_rate_set";
     text = "Tolerated rate set to " +
            (change.has_tolerated_pps() ? format_rate(change.tolerated_pps()) : "automatic");
   }
@@ -113,18 +112,21 @@ Json convert_transition(const Prefix& destination, const TimelineTransition& tra
   return json;
 }
 
-// Null if no rule has a counter.
-Json sum_dropped_packets(const wire::IncidentFindings& findings) {
+wire::IncidentFindings list_limit_totals(const wire::IncidentFindings& findings) {
   LimitHistory history;
   history.merge_history(findings);
   wire::IncidentFindings totals;
   history.write_totals(totals);
-  std::optional<uint64_t> sum;
-  for (const wire::IncidentFindings::Lease& limit : totals.limits()) {
+  return totals;
+}
+
+// Adds the drops of `limits` to `sum`, which stays absent if no rule has a counter.
+std::optional<uint64_t> sum_dropped_packets(const auto& limits, std::optional<uint64_t> sum = {}) {
+  for (const wire::IncidentFindings::Lease& limit : limits) {
     if (limit.status().has_dropped_packet_count())
       sum = sum.value_or(0) + limit.status().dropped_packet_count();
   }
-  return sum ? Json(*sum) : Json();
+  return sum;
 }
 
 }  // namespace
@@ -136,13 +138,20 @@ Json convert_volumes(const IncidentView& incident) {
       incident.rate_history.empty() ? incident.opened_at : incident.rate_history.back().time);
   const bool has_gap =
       end_time - incident.opened_at > from_seconds(volumes.measured_s()) + kMaxUnmeasuredDuration;
+  const wire::IncidentFindings totals = list_limit_totals(incident.findings);
+  const std::optional<uint64_t> inbound_drop_count = sum_dropped_packets(totals.limits());
+  const auto drop_count = sum_dropped_packets(totals.request_limits(), inbound_drop_count);
+  // The counters also cover the time before the first report and after the last one.
+  const bool lacks_packets =
+      static_cast<double>(inbound_drop_count.value_or(0)) > volumes.offered_packets();
   return {{"offered_packets", std::round(volumes.offered_packets())},
           {"delivered_packets", std::round(volumes.delivered_packets())},
           {"offered_bytes", std::round(volumes.offered_bytes())},
           {"delivered_bytes", std::round(volumes.delivered_bytes())},
-          {"dropped_packets", sum_dropped_packets(incident.findings)},
+          {"dropped_packets", drop_count ? Json(*drop_count) : Json()},
           {"measured_s", std::round(volumes.measured_s() * 10) / 10},
-          {"lower_bound", has_gap || volumes.has_unknown_rate() || incident.timelines.size() > 1}};
+          {"lower_bound", has_gap || lacks_packets || volumes.has_unknown_rate() ||
+                              incident.timelines.size() > 1}};
 }
 
 Json convert_note(const wire::IncidentNote& note) {

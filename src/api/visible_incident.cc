@@ -98,6 +98,15 @@ void add_visibility_fields(const VisibleIncident& incident, Json& json) {
 
 }  // namespace
 
+void set_first_opening(const IncidentCatalog& catalog, const IncidentRecord& root,
+                       IncidentView& view) {
+  for (const IncidentRecord* record : list_root_records(catalog, root)) {
+    if (!record->alert || record->opened_at >= view.opened_at) continue;
+    view.opened_at = record->opened_at;
+    view.opened_by = record->alert->value.actor;
+  }
+}
+
 IncidentReader::IncidentReader(Manager& manager, const Principal& token, bool includes_history)
     : IncidentReader(manager.get_incidents().get_catalog(), token.scope.get(),
                      [&manager, includes_history](const IncidentRecord& record) {
@@ -111,7 +120,10 @@ VisibleIncident IncidentReader::read_incident(const IncidentRecord& root) {
       .is_scoped = scope_ != nullptr,
       .is_part = &root != &primary,
       .lacks_findings = primary.closure && catalog_.find_final_state(primary) == nullptr};
-  if (incident.is_scoped) restrict_findings(root.filter, incident);
+  set_first_opening(catalog_, root, incident.view);
+  if (!incident.is_scoped) return incident;
+  restrict_findings(root.filter, incident);
+  incident.may_close = check_scoped_close(catalog_, root).has_value();
   return incident;
 }
 
@@ -178,6 +190,7 @@ Json IncidentConverter::convert(const VisibleIncident& incident) const {
   json["volumes"] = convert_volumes(view);
   if (view.silenced_until) json["silenced_until_unix_s"] = to_unix_seconds(*view.silenced_until);
   if (!incident.is_scoped) return json;
+  json["may_close"] = incident.may_close;
   // The other members' contacts are for members.
   for (Json& member : json["members"]) {
     if (member["asn"] != local_asn_.value) member["contact"] = "";

@@ -19,7 +19,12 @@ struct VisibleIncident {
   // The limits that match its traffic, but whose destination reaches beyond the scope.
   std::vector<wire::IncidentFindings::Lease> shared_limits;
   bool lacks_findings = false;  // They are only in the event log.
+  bool may_close = true;        // By check_scoped_close(), for a scoped token.
 };
+
+// Gives `view` the earliest opening of its records, because a wider alert becomes the new `root`.
+void set_first_opening(const IncidentCatalog& catalog, const IncidentRecord& root,
+                       IncidentView& view);
 
 // Builds the views of one request. The references must outlive it, and the catalog must not change.
 class IncidentReader {

@@ -1,5 +1,6 @@
 #include "api/webhook_notifier.h"
 
+#include "api/visible_incident.h"
 #include "manager/manager.h"
 
 namespace bifrost {
@@ -48,7 +49,8 @@ void WebhookNotifier::send_notifications() {
     incidents.push_back(service.build_view(*primary, false));
   for (const IncidentRecord* primary :
        tracker_.select_unreported_closes(catalog.get_closed_primaries(kMaxNotifiedCloseCount))) {
-    incidents.push_back(service.build_view(*primary, true));
+    set_first_opening(catalog, *primary,
+                      incidents.emplace_back(service.build_view(*primary, true)));
   }
   for (Json& notification : tracker_.find_notifications(incidents, leases, loop.now())) {
     notification["asn"] = node.asn.value;

@@ -79,6 +79,9 @@ void add_history_commands(CLI::App& group, const OperatorArgumentsPointer& argum
   CLI::App& export_command = add_report_command(
       group, "export", "Print the whole incident with its timeline and notes; csv has the rates",
       arguments, "/v1/incidents/{id}/export", {"json", "markdown", "csv"});
+  add_query_option(export_command, "notes", "Default: public; all adds the internal ones",
+                   *arguments)
+      ->transform(make_choice_validator({"public", "all"}));
   for (CLI::App* command : {&timeline, &note, &export_command})
     command->add_option("id", arguments->id, "Incident identifier")->required();
   add_watch_options(timeline, arguments->common);

@@ -156,6 +156,7 @@ std::string describe_incident_record(const Json& record) {
     parts.push_back(fmt::format("{} of {}: {}", describe_link(choice),
                                 describe_asn(choice.at("asn")), describe_override(choice)));
   }
+  if (record.contains("tolerated_automatic")) parts.emplace_back("tolerated automatic");
   for (const std::string name : {"observed", "tolerated", "baseline", "peak"}) {
     if (record.contains(name + "_pps"))
       parts.push_back(name + " " + describe_rate(record.at(name + "_pps")));

@@ -48,7 +48,9 @@ std::set<int> list_flood_vectors(const wire::IncidentFindings& findings) {
 }
 
 bool limits_flood(const wire::IncidentFindings::Lease& lease) {
-  return lease.status().expires_in_ms() > 0 && 1ms * lease.flood_age_ms() < kDetectorSilenceTimeout;
+  // The limit history also has the limits on a reflection's requests.
+  return !lease.status().limit().filter().has_source() && lease.status().expires_in_ms() > 0 &&
+         1ms * lease.flood_age_ms() < kDetectorSilenceTimeout;
 }
 
 }  // namespace

@@ -13,11 +13,13 @@ from support.enforcement import (
     add_edge_interface,
     count_drops,
     count_passed_packets,
+    list_leases,
     replace_data_plane,
     wait_for_leases,
 )
 from support.lab import wait_until
 from support.operator import (
+    add_scoped_token,
     append_settings,
     make_approval_scenario,
     make_small_flood_scenario,
@@ -70,6 +72,92 @@ def test_new_prefix_incident_keeps_tolerated_rate_of_its_host(start_lab, console
     wait_until(lambda: victim.get(path)["tolerated_pps"] == 400)
     wait_until(lambda: read_rates().get("198.18.0.0/24", 0) > 100)
     assert read_rates()["198.18.0.1/32"] < 100
+
+
+def test_dialogs_keep_what_a_colleague_has_changed(start_lab, console):
+    lab = start_lab(make_chain(flows=[make_flood(pps=500)], alerts=[make_alert()]))
+    victim, colleague = (lab.get_manager(VICTIM_ASN, index) for index in range(2))
+    incident = wait_for_limits(victim, {"b-edge": "active"})
+    path = f"/v1/incidents/{incident['id']}"
+    link = {"asn": INGRESS_ASN, "link": "b-edge"}
+    console.sign_in(victim)
+    console.click_label("tcp_syn to")
+
+    def expect_refusal(difference, method, target, body):
+        """The colleague sends a change while the dialog is open."""
+        assert colleague.request(method, target, body).status < 300
+        console.confirm_dialog()
+        console.wait_for_text("dialog [role=alert]", f"opened this dialog: {difference}")
+        console.click_label("Cancel")
+
+    console.wait_for_text(".tiles", "tolerated (automatic)")
+    console.click_label("Change tolerated rate")
+    console.submit_dialog()
+    assert victim.get(path)["tolerated_automatic"]
+    console.click_label("Change tolerated rate")
+    console.type_text("[name=rate]", "300")
+    expect_refusal("the tolerated rate is now 40 pps", "PATCH", path, {"tolerated_pps": 40})
+    console.wait_for_text(".tiles", "40 pps tolerated (set)")
+    colleague.request("PATCH", path, {"tolerated_pps": "automatic"})
+
+    pin = {**link, "mode": "pinned", "rate_pps": 200, "rate_bps": 100_000}
+    colleague.request("POST", f"{path}/overrides", pin)
+    console.wait_for_text("[aria-label=Entries]", "pinned at 200 pps, 100.0 kbit/s")
+    console.click_label("Override")
+    console.type_text("[name=rate]", "100")
+    console.submit_dialog()
+    console.wait_for_text("[aria-label=Entries]", "pinned at 100 pps, 100.0 kbit/s")
+    console.click_label("Override")
+    lift = {**link, "mode": "lifted"}
+    expect_refusal("the link is now lifted", "POST", f"{path}/overrides", lift)
+    assert [override["mode"] for override in victim.get(path)["overrides"]] == ["lifted"]
+
+    console.wait_for_text("[aria-label=Entries]", "lifted")
+    console.click_label("Close and remove limits")
+    wide_alert = {"destination": "198.18.0.0/22", "vector": "tcp_syn"}
+    expect_refusal("it now covers tcp_syn to 198.18.0.0/22", "POST", "/v1/incidents", wide_alert)
+    (merged,) = victim.get("/v1/incidents")["incidents"]
+    assert (merged["state"], merged["opened_unix_s"]) == ("open", incident["opened_unix_s"])
+
+    console.driver.get(f"{victim.api_url}/#/audit/action=tolerated_rate_set")
+    console.wait_for_text("tbody tr:first-child [data-label=Detail]", "automatic")
+
+
+def test_note_reaches_the_chosen_customer_whole(start_lab, console, tmp_path):
+    victim = start_lab(make_chain()).get_manager(VICTIM_ASN)
+    token = add_scoped_token([victim], "acme", ["198.18.1.0/24"])
+    alert = {"destination": "198.18.1.7", "vector": "tcp_syn"}
+    own_id = victim.request("POST", "/v1/incidents", alert, token).body["id"]
+    victim.request("POST", "/v1/incidents", {**alert, "destination": "198.18.0.0/22"})
+    victim.request("POST", "/v1/incidents", {**alert, "vector": "udp"})
+    console.sign_in(victim)
+    console.click_label("tcp_syn to 198.18.0.0/22")
+    console.click_label("Add note")
+    console.driver.execute_script("document.querySelector('textarea').value = 'x'.repeat(4096)")
+    console.driver.find_element("css selector", "textarea").send_keys("end")
+    console.confirm_dialog()
+    console.wait_for_text("dialog [role=alert]", "it has 4099 bytes")
+    console.type_text("textarea", "We are on it.")
+    console.click_element(f"dialog option[value='{own_id}']")
+    console.submit_dialog()
+    notes = victim.request("GET", f"/v1/incidents/{own_id}/notes", token=token).body["notes"]
+    assert [note["text"] for note in notes] == ["We are on it."]
+
+    console.click_label("Sign out")
+    (tmp_path / "acme.token").write_text(token)
+    console.sign_in(victim, tmp_path / "acme.token")
+    console.wait_for_text("[aria-label=Open]", "udp to")
+    script = """const fetchResponse = window.fetch, field = document.querySelector('[type=search]');
+                let requestCount = 0;
+                window.fetch = () => ++requestCount;
+                field.value = 'udp';
+                field.dispatchEvent(new Event('input'));
+                window.fetch = fetchResponse;
+                return [requestCount, document.querySelectorAll('tbody tr').length];"""
+    assert console.driver.execute_script(script) == [0, 1]
+    console.click_label("udp to")
+    console.wait_for_text("button", "Add note")
+    assert "Close and remove limits" not in console.read_texts("button")
 
 
 def test_operator_starts_approves_revokes_and_closes(start_lab, console):
@@ -200,6 +288,15 @@ def test_read_only_user_sees_failures(start_lab, console):
     console.wait_for_text(".banner", "Showing data from")
     victim.restart()
     wait_until(lambda: not console.read_texts("main.stale"))
+    victim.pause()
+    console.wait_for_text(".banner", "Cannot refresh")
+    console.click_label("Incidents")
+    wait_until(lambda: console.read_texts("main") == ["Waiting for the manager."])
+    assert "Cannot refresh" in console.read_texts(".banner")[0]
+    console.driver.execute_script("[...document.querySelectorAll('nav button')].pop().click()")
+    console.type_text("[name=token]", Path(victim.read_only_token_file).read_text().strip() + "\n")
+    console.wait_for_text("form .problem", "Cannot sign in: the manager does not answer")
+    victim.resume()
     console.click_label("Sign out")
     assert console.driver.execute_script("return sessionStorage.length") == 0
 
@@ -386,8 +483,20 @@ def test_peers_are_named_and_changes_without_a_quorum_are_unconfirmed(start_lab,
     console.click_label("Change tolerated rate")
     console.type_text("[name=rate]", "300")
     console.confirm_dialog()
-    console.wait_for_text("dialog [role=alert]", "In force: ")
+    console.wait_for_text("dialog [role=alert]", "is applied, but not confirmed")
     console.wait_for_text(".tiles", "300 pps tolerated")
+    console.confirm_dialog()  # The retry does not conflict with the first attempt.
+    console.wait_for_text("dialog .problem", "Unconfirmed: the tolerated rate")
+
+    for rate, expected in ("50", "The incident is open"), ("", "already covers this traffic"):
+        console.click_element("dialog .secondary")
+        console.click_label("Incidents")
+        console.click_label("Start incident")
+        console.type_text("dialog [name=destination]", "198.18.3.4")
+        console.type_text("[name=rate]", rate)
+        console.confirm_dialog()
+        console.wait_for_text("dialog [role=alert]", "but not confirmed: too few nodes")
+        assert expected in console.read_texts("dialog [role=alert]")[0]
 
 
 def test_link_is_limited_only_once_every_vector_has_a_rule(start_lab, console):
@@ -539,6 +648,19 @@ def test_unanswered_change_has_unknown_outcome(approval_lab, console):
     ingress.kill()
     console.wait_for_text("dialog[open] [role=alert]", "The outcome is unknown")
     assert console.read_texts("dialog button") == ["Close", "Revoke limit"]
+
+    ingress.restart()
+    ingress.wait_until_ready()
+    other_id = next(lease["id"] for lease in list_leases(ingress) if lease["id"] != lease_id)
+    assert ingress.request("POST", f"/v1/leases/{other_id}/approval").status == 200
+    wait_for_leases(ingress, state="active")
+    approval_lab.get_manager(VICTIM_ASN + 1, 1).kill()
+    approval_lab.get_enforcer(VICTIM_ASN + 1).kill()
+    console.click_label("Close")
+    console.wait_for_text(".banner", "may hold leases that are not shown")
+    console.click_element(select_button(other_id, "Revoke"))
+    console.confirm_dialog()
+    console.wait_for_text("dialog .problem", "Unconfirmed: the decision has not reached the router")
 
 
 def test_phone_shows_states_buttons_contacts_and_stale_banner(start_lab, console):

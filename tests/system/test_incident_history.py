@@ -47,7 +47,7 @@ def test_timeline_and_volumes_outlast_the_driver_and_later_incidents(start_lab: 
     driver.restart()
     driver.wait_until_ready()
 
-    export = run_cli(driver, "incident", "export", incident_id, "--json")
+    export = run_cli(driver, "incident", "export", incident_id, "--notes=all", "--json")
     events = {event["event"]: event for event in export["timeline"]["events"]}
     names = [event["event"] for event in export["timeline"]["events"]]
     assert names[0] == "incident_opened"
@@ -68,7 +68,10 @@ def test_timeline_and_volumes_outlast_the_driver_and_later_incidents(start_lab: 
     assert volumes["offered_packets"] == pytest.approx(2000 * volumes["measured_s"], rel=0.25)
     assert volumes["delivered_packets"] < volumes["offered_packets"] / 2
     assert 40 <= volumes["offered_bytes"] / volumes["offered_packets"] <= 64
-    markdown = run_cli(driver, "incident", "export", incident_id, "--format=markdown")
+    for option in "--format=markdown", "--format=json":
+        assert "Ticket 7" not in str(run_cli(driver, "incident", "export", incident_id, option))
+    options = ["--format=markdown", "--notes=all"]
+    markdown = run_cli(driver, "incident", "export", incident_id, *options)
     assert "Called \\*AS64513\\*." in markdown and "\\<b\\>Ticket 7" in markdown
     assert "Ticket 7" in run_cli(driver, "incident", "timeline", incident_id)
     assert "Called *AS64513*. <b>Ticket 7" in run_cli(driver, "audit", "--action=note_added")
@@ -86,7 +89,7 @@ def test_timeline_and_volumes_outlast_the_driver_and_later_incidents(start_lab: 
         list(executor.map(open_and_close_incident, range(204)))
     standby.restart()
     standby.wait_until_ready()
-    restored = standby.get(f"{path}/export")
+    restored = standby.get(f"{path}/export?notes=all")
     assert restored["timeline"]["events"] == export["timeline"]["events"]
     assert restored["incident"]["volumes"]["offered_packets"] == volumes["offered_packets"]
     assert restored["incident"]["ingress"] == export["incident"]["ingress"]
@@ -192,7 +195,6 @@ def test_audit_log_records_policy_changes_at_a_reload_and_a_start(start_lab: Any
     assert f'{name}.mode: "manual" -> "observe"' in run_cli(second, "audit")
 
 
-@pytest.mark.xfail(strict=True, reason="KnownIssue: each replica audits the note")
 def test_note_retried_across_a_partition_is_audited_once(start_lab: Any) -> None:
     target = f"manager:{VICTIM_ASN}/1"
     partition = {"action": "partition", "target": target, "at_s": 3, "until_s": 9}

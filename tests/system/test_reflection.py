@@ -228,6 +228,15 @@ def test_reports_show_both_legs_and_the_close_ends_the_lease(start_lab: LabFacto
         console.driver.get(f"{victim.api_url}/#/incidents/{incident['id']}")
         console.wait_for_text("main", "d-edge")
         console.wait_for_text("main", "b-edge")
+        console.wait_for_text("[aria-label=Limited]", "1 of them on forged requests")
+        console.wait_for_text("[aria-label=Limits]", "d-edge")
+        wait_until(lambda: list_leases(ingress)[0].get("dropped_packet_count"))
+        for label, action, rule_count in ("Lift", "remove", 1), ("Reset", "install", 2):
+            console.click_label(label)
+            console.submit_dialog()
+            wait_until(lambda: len(list_source_rules(lab, action)) == rule_count)
+        console.click_label("Audit log")
+        console.wait_for_text("[data-label=Detail]", "lifted for the requests")
         console.sign_in(ingress)
         console.click_label("Leases")
         console.wait_for_text("main", "proven spoofing")
@@ -236,7 +245,19 @@ def test_reports_show_both_legs_and_the_close_ends_the_lease(start_lab: LabFacto
         console.driver.quit()
 
     victim.request("DELETE", f"/v1/incidents/{incident['id']}")
-    wait_until(lambda: list_source_rules(lab, "remove"), 10, "the removal of the rule")
+    wait_until(lambda: len(list_source_rules(lab, "remove")) == 2, 10, "the removal of the rule")
+
+    def has_final_drop_counts() -> bool:
+        report = ingress.get(f"/v1/leases/{lease['id']}/report?format=json")
+        closed = victim.get(f"/v1/incidents/{incident['id']}")
+        reply_count = sum(limit.get("dropped_packet_count", 0) for limit in closed["limits"])
+        return {
+            ingress.get("/v1/spoofing")["links"][0]["dropped_packet_count"],
+            closed["reflections"][0]["entries"][0]["limit"]["dropped_packet_count"],
+            closed["volumes"]["dropped_packets"] - reply_count,
+        } == {report["dropped_packet_count"]}
+
+    wait_until(lambda: list_leases(ingress) == [] and has_final_drop_counts(), 10, "equal counts")
     (link,) = run_cli(ingress, "spoofing", "list", "--json")["links"]
     assert (link["link"], link["sources"], link["ports"]) == ("d-edge", [VICTIM_IPV6], [389])
     assert "d-edge" in run_cli(ingress, "spoofing", "list")

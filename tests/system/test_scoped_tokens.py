@@ -25,7 +25,7 @@ INCIDENT_READS = [
     ("/notes", ""),
     ("/timeline", ""),
     *(("/report", f"?format={name}") for name in ("markdown", "json", "dot")),
-    *(("/export", f"?format={name}") for name in ("markdown", "json", "csv")),
+    *(("/export", f"?format={name}&notes=all") for name in ("markdown", "json", "csv")),
 ]
 
 
@@ -65,7 +65,10 @@ def test_prefix_that_moves_to_a_token_hides_its_previous_holders_incidents(start
     lab = start_lab(make_chain())
     first, second = managers = [lab.get_manager(VICTIM_ASN, index) for index in range(2)]
     wait_until(lambda: all(manager.get("/v1/status")["has_quorum"] for manager in managers))
-    red = add_scoped_token(managers, "red", [RED_PREFIX])
+    earlier_id = submit_alert(first, None, VICTIM).body["id"]
+    assert first.request("DELETE", f"/v1/incidents/{earlier_id}").status == 200
+    red = add_scoped_token(managers, "red", [RED_PREFIX])  # Without history_since.
+    assert_hidden(first, red, earlier_id)
     own_id = submit_alert(first, None, VICTIM).body["id"]
     other_id = submit_alert(first, None, BLUE_VICTIM).body["id"]
     for incident_id in own_id, other_id:

@@ -40,6 +40,7 @@ void remove_later_findings(WallTime end_time, IncidentView& view) {
   remove_messages_if(*findings.mutable_reentries(), is_later_link);
   remove_messages_if(*findings.mutable_path(), is_later_link);
   remove_messages_if(*findings.mutable_limits(), is_later_lease);
+  remove_messages_if(*findings.mutable_request_limits(), is_later_lease);
   remove_messages_if(*findings.mutable_limit_history(), is_later_lease);
   view.peak_rate.reset();
   for (const RatePoint& point : view.rate_history) {

@@ -23,6 +23,13 @@ auto get_progress(const ReportedLimit& limit) {
                     limit.status().state());
 }
 
+std::vector<const ReportedLimit*> list_all_limits(const wire::IncidentFindings& findings) {
+  std::vector<const ReportedLimit*> limits;
+  for (const auto* list : {&findings.limits(), &findings.request_limits()})
+    limits.insert(limits.end(), list->pointer_begin(), list->pointer_end());
+  return limits;
+}
+
 }  // namespace
 
 std::optional<LimitKey> find_limit_key(const ReportedLimit& limit) {
@@ -47,14 +54,14 @@ void LimitHistory::record_limits(const wire::IncidentFindings& findings, TimePoi
   const auto get_rank = [](const ReportedLimit* limit) {
     return std::pair(has_rule(limit->status().state()), get_drop_count(*limit));
   };
-  for (const ReportedLimit& limit : findings.limits()) {
-    const std::optional<LimitKey> key = find_limit_key(limit);
-    const bool has_ended = limit.status().state() >= wire::LEASE_STATE_REVOKED;
-    if (!key || (limit.status().expires_in_ms() == 0 && !(has_ended && entries_.contains(*key)))) {
+  for (const ReportedLimit* limit : list_all_limits(findings)) {
+    const std::optional<LimitKey> key = find_limit_key(*limit);
+    const bool has_ended = limit->status().state() >= wire::LEASE_STATE_REVOKED;
+    if (!key || (limit->status().expires_in_ms() == 0 && !(has_ended && entries_.contains(*key)))) {
       continue;
     }
-    const ReportedLimit*& selected = current.try_emplace(*key, &limit).first->second;
-    selected = std::ranges::max(selected, &limit, {}, get_rank);
+    const ReportedLimit*& selected = current.try_emplace(*key, limit).first->second;
+    selected = std::ranges::max(selected, limit, {}, get_rank);
   }
   for (auto& [key, entry] : entries_) {
     if (!current.contains(key)) mark_withdrawn(*entry.limit.mutable_status());
@@ -124,19 +131,24 @@ void LimitHistory::write_history(wire::IncidentFindings& findings) const {
 
 void LimitHistory::write_totals(wire::IncidentFindings& findings) const {
   std::set<std::optional<LimitKey>> listed_keys;
-  for (const ReportedLimit& limit : findings.limits()) listed_keys.insert(find_limit_key(limit));
+  for (const ReportedLimit* limit : list_all_limits(findings))
+    listed_keys.insert(find_limit_key(*limit));
   for (const auto& [key, entry] : entries_) {
     if (listed_keys.contains(key)) continue;
-    mark_withdrawn(*(*findings.add_limits() = entry.limit).mutable_status());
+    ReportedLimit& limit =
+        is_source_keyed(key.rule) ? *findings.add_request_limits() : *findings.add_limits();
+    mark_withdrawn(*(limit = entry.limit).mutable_status());
   }
-  for (ReportedLimit& limit : *findings.mutable_limits()) {
+  const auto write_total = [&](ReportedLimit& limit) {
     const std::optional<LimitKey> key = find_limit_key(limit);
-    if (!key || !entries_.contains(*key)) continue;
+    if (!key || !entries_.contains(*key)) return;
     const ReportedLimit& latest = entries_.at(*key).limit;
-    if (!latest.status().has_dropped_packet_count()) continue;
+    if (!latest.status().has_dropped_packet_count()) return;
     limit.mutable_status()->set_dropped_packet_count(std::max(
         get_drop_count(limit), latest.earlier_dropped_packet_count() + get_drop_count(latest)));
-  }
+  };
+  std::ranges::for_each(*findings.mutable_limits(), write_total);
+  std::ranges::for_each(*findings.mutable_request_limits(), write_total);
 }
 
 }  // namespace bifrost

@@ -4,6 +4,18 @@
 #include "lease/lease.h"
 
 namespace bifrost {
+namespace {
+
+// A limit on a reflection's requests keeps `is_flooded` set after the replies have ended.
+bool has_stopped_replies(const wire::IncidentFindings& findings,
+                         const wire::IncidentFindings::Entry& entry) {
+  return !findings.is_delivered_unknown() && findings.delivered_pps() < entry.unlimited_pps() / 2 &&
+         std::ranges::any_of(
+             findings.request_limits(),
+             [](const auto& lease) { return has_rule(lease.status().state()); });
+}
+
+}  // namespace
 
 wire::LimitState get_limit_state(const IncidentView& incident,
                                  const wire::IncidentFindings::Entry& entry) {
@@ -20,7 +32,8 @@ wire::LimitState get_limit_state(const IncidentView& incident,
   if (!has_state && has_link_rule()) return wire::LIMIT_STATE_LIMITED;
   // Without its count, an entry may still carry the flood that the victim receives.
   const bool may_be_flooded = (!has_state && !entry.has_flood_ended()) ||
-                              (entry.is_offered_unknown() && incident.findings.is_flooded());
+                              (entry.is_offered_unknown() && incident.findings.is_flooded() &&
+                               !has_stopped_replies(incident.findings, entry));
   if (entry.verdict() != wire::VERDICT_FLOOD || !may_be_flooded) return wire::LIMIT_STATE_NO_FLOOD;
   // A new driver's plan has no state for an inherited entry until its evidence or count arrives.
   if (has_link_rule()) return wire::LIMIT_STATE_LIMITED;

@@ -138,6 +138,13 @@ TEST_F(NotificationTrackerTest, ReportsProposalsForAnotherVectorOrALaterFloodOnT
   flood_count_ = 3;
   EXPECT_THAT(poll_proposals({wire::VECTOR_UDP}),
               testing::ElementsAre("limit_proposed/i/0/edge/in/udp@3"));
+  // The timeline stays at its third flood, because the ICMP flood never pauses.
+  poll_proposals({wire::VECTOR_UDP, wire::VECTOR_ICMP});
+  for (int index = 0; index < 3; ++index) poll_proposals({wire::VECTOR_ICMP});
+  EXPECT_THAT(poll_proposals({wire::VECTOR_UDP, wire::VECTOR_ICMP}),
+              testing::ElementsAre("limit_proposed/i/0/edge/in/udp@3.1"));
+  now_ += 1min;  // A pause of this process is no absence.
+  EXPECT_THAT(poll_proposals({wire::VECTOR_UDP, wire::VECTOR_ICMP}), testing::IsEmpty());
 }
 
 TEST_F(NotificationTrackerTest, ReportsApprovalAndPlacementOncePerLiveLease) {

@@ -1,6 +1,9 @@
 #include "api/timeline.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "incident/findings/limit_state.h"
 
 namespace bifrost {
 namespace {
@@ -50,7 +53,8 @@ class RecordingReplica final : public Clock {
 
 // Returns "SECONDS EVENT" for each transition.
 std::vector<std::string> list_timeline_events(const TargetTimelines& timelines) {
-  IncidentHistory history{.openings = {{}}};
+  IncidentHistory history;
+  history.openings.resize(1);
   history.incident.view.timelines = timelines;
   std::vector<std::string> names;
   const Json timeline = convert_timeline(history);
@@ -116,6 +120,49 @@ TEST(TimelineTest, RestartedReplicaContinuesTheStoredTimeline) {
                                         .timelines = restarted.get_timelines()});
   EXPECT_EQ(volumes.at("offered_packets"), 15'000);
   EXPECT_EQ(volumes.at("lower_bound"), true);
+}
+
+// The copies of two replicas with skewed clocks look the same.
+TEST(TimelineTest, KnownIssueLimitThatFlapsTwiceWithinTheClockSkewIsListedOnce) {
+  RecordingReplica replica(100s);
+  for (int index = 0; index < 2; ++index) {
+    replica.receive_reports(1, wire::LEASE_STATE_ACTIVE);
+    replica.receive_reports(1);
+  }
+  TargetTimelines timelines = replica.get_timelines();
+  merge_timelines(replica.get_timelines(), timelines);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_timeline_events(timelines).size(), 5), "timelines");
+}
+
+TEST(TimelineTest, VolumeBelowTheDropsOfItsRulesIsALowerBound) {
+  RecordingReplica replica(0s);
+  replica.receive_reports(3);
+  IncidentView view{.closed_at = WallTime(3s), .timelines = replica.get_timelines()};
+  wire::LeaseStatus& status = *view.findings.add_limit_history()->mutable_status();
+  const Prefix victim = *parse_prefix("198.18.0.1");
+  *status.mutable_limit()->mutable_filter() = to_wire(TrafficFilter{victim});
+  status.set_dropped_packet_count(1900);
+  wire::LeaseStatus& request_status = *view.findings.add_limit_history()->mutable_status();
+  *request_status.mutable_limit()->mutable_filter() = to_wire(make_source_filter(victim, 53));
+  request_status.set_dropped_packet_count(5000);
+  EXPECT_EQ(convert_volumes(view).at("dropped_packets"), 6900);
+  EXPECT_EQ(convert_volumes(view).at("lower_bound"), false);
+  status.set_dropped_packet_count(2900);
+  EXPECT_EQ(convert_volumes(view).at("lower_bound"), true);
+}
+
+TEST(LimitStateTest, UncountedEntryOfRepliesHasNoFloodBehindALimitOnTheRequests) {
+  IncidentView view;
+  view.findings.set_is_flooded(true);
+  view.findings.add_request_limits()->mutable_status()->set_state(wire::LEASE_STATE_ACTIVE);
+  wire::IncidentFindings::Entry entry;
+  entry.set_verdict(wire::VERDICT_FLOOD);
+  entry.set_has_flood_ended(true);
+  entry.set_is_offered_unknown(true);
+  entry.set_unlimited_pps(600);
+  EXPECT_EQ(get_limit_state(view, entry), wire::LIMIT_STATE_NO_FLOOD);
+  view.findings.set_delivered_pps(500);
+  EXPECT_EQ(get_limit_state(view, entry), wire::LIMIT_STATE_UNLIMITED);
 }
 
 TEST(TimelineTest, CountsThePacketsOfNestedDestinationsOnce) {
