@@ -1509,7 +1509,7 @@ components:
                 enum: [incident_opened, alert_merged, alerts_aggregated, alert_repeated, flood_detected,
                        flood_ended, entry_named, limit_placed, limit_awaiting_approval, limit_dry_run,
                        limit_refused, limit_revoked, limit_ended, tolerated_rate_set,
-                       link_override_set, note, incident_closed]
+                       link_override_set, note, incident_closed, detector_silenced]
               text: {type: string, description: "A readable description, or the note."}
               actor: {type: string}
               incident_id: {type: string, description: Of an alert.}

@@ -214,6 +214,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Leases and enforcers
 
+- [A closed limit read `active` while another enforcer was down](bug-close-beside-missing-enforcer.md)
 - [A blackholed victim's clients keep a plain SYN rule](bug-blackholed-victim-keeps-rule.md)
 - [Under overload, a lease that the victim has not learned of lapses or outlasts its close](bug-unreported-lease-under-overload.md)
 - [Ordinary clients ended the limit of an ACK flood](bug-connected-clients-end-limit.md)
@@ -307,6 +308,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Alerts, closes, merges and overrides
 
+- [A clock step changed a silence](bug-clock-step-changes-silence.md)
 - [A change that had lost got status 200](bug-lost-change-is-confirmed.md)
 - [A `udp` rule limited a link that was lifted for `dns_response`](bug-udp-rule-ignores-dns-lift.md)
 - [A `udp` override ended the pin or lift of a `dns_response` incident](bug-udp-override-ends-dns-override.md)
@@ -350,6 +352,8 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Replicas, disks and restarts
 
+- [A partitioned replica still overruled some lifts](bug-later-opening-overrules-lift.md)
+- [A missed rate blocked the last replica's new limits](bug-missed-rate-blocks-limits.md)
 - [Impaired replicas replaced each other after every round](bug-impaired-replicas-alternate.md)
 - [A stalled disk blocked the replies to changes](bug-stalled-disk-blocks-replies.md)
 - [A retry at another replica left two results](bug-retry-at-other-replica-differs.md)
@@ -416,6 +420,8 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Audit log, reports and drop totals
 
+- [The audit log omitted an alert source](bug-audit-omits-alert-source.md)
+- [A second close silenced the detector without an audit record](bug-second-close-not-audited.md)
 - [A changed detector threshold was not audited if a later entry had the same prefix](bug-threshold-change-not-audited.md)
 - [After a token's replacement, local commands were audited under a program's name](bug-cli-takes-a-programs-token.md)
 - [After a restore, a closed incident reported a known rate of 0 and the strict policy](bug-lost-findings-read-as-zero.md)
@@ -440,6 +446,11 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Roster, certificates and onboarding
 
+- [`config check` passed secrets that a daemon cannot read](bug-config-check-passes-unreadable-secrets.md)
+- [The prefix list lagged behind its `ETag`](bug-prefix-list-lags-its-etag.md)
+- [The prefix lists of lost signing keys stayed in force](bug-lost-keys-keep-prefix-list.md)
+- [A rotation right after a restore reverted the prefix list](bug-rotation-after-restore-reverts-list.md)
+- [A rotation after a renewal revoked the keys before any reload](bug-rotation-after-renewal.md)
 - [An enforcer could not start after the removal of its last link](bug-last-link-stops-enforcer.md)
 - [After a key rotation, one lost disk undid confirmed changes](bug-rotation-discards-enforcer-copies.md)
 - [The documented rotation of the node keys cut the member off](bug-rotation-locks-member-out.md)
@@ -522,6 +533,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Console, metrics, notifications and `doctor`
 
+- [A webhook's long outage lost notifications](bug-webhook-outage-loses-notification.md)
 - [A later proposal on the same link was not notified](bug-later-proposal-not-notified.md)
 - [A second wait for approval repeated the notification id](bug-approval-notification-after-mode-change.md)
 - [The chart of an incident that closed itself lacked its flood](bug-chart-lacks-flood.md)

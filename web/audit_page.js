@@ -10,7 +10,8 @@ import {formatRuleRate} from './lease_controls.js';
 
 const HASH_PREFIX = '#/audit/';
 const ACTIONS = [
-  'incident_opened', 'alert_repeated', 'incident_closed', 'tolerated_rate_set', 'link_override_set',
+  'incident_opened', 'alert_repeated', 'incident_closed', 'detector_silenced', 'tolerated_rate_set',
+  'link_override_set',
   'lease_requested', 'lease_accepted', 'lease_refused', 'lease_approved', 'lease_revoked',
   'lease_revoked_all', 'lease_ended', 'lease_incident_closed', 'note_added', 'policy_changed',
   'access_changed', 'sessions_ended', 'roster_changed', 'keys_changed', 'prefixes_changed',

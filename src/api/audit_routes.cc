@@ -17,7 +17,7 @@ constexpr auto kAuditActions = std::to_array<std::string_view>(
      "lease_requested",    "lease_accepted",    "lease_refused",    "lease_approved",
      "lease_revoked",      "lease_revoked_all", "lease_ended",      "lease_incident_closed",
      "roster_changed",     "keys_changed",      "prefixes_changed", "note_added",
-     "policy_changed",     "access_changed",    "sessions_ended"});
+     "policy_changed",     "access_changed",    "sessions_ended",   "detector_silenced"});
 
 std::string format_cursor(const wire::Event& event) {
   return fmt::format("{}-{}", event.logical_time(), event.writer_id());

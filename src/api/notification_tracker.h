@@ -24,7 +24,7 @@ class NotificationTracker {
 
   // The members report their final drop counts within this time.
   static constexpr Duration kClosedHoldTime = 2s;
-  // For as long as a delivery is retried, the previous process may not have delivered a close.
+  // For as long as a rejection is retried, the previous process may not have delivered a close.
   static constexpr Duration kRepeatedCloseAge = 10min;
 
   // Returns the number of floods in the timeline of an open incident.

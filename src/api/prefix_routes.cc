@@ -76,7 +76,7 @@ void send_prefixes(const PublicationService& service, Asn asn, PrefixSelection s
 }
 
 Result<> get_prefixes(Manager& manager, const ApiCall& call) {
-  BIFROST_ASSIGN(const PublicationService* service, manager.get_publications());
+  BIFROST_ASSIGN(PublicationService* const service, manager.get_publications());
   BIFROST_ASSIGN(const auto state, call.get_choice("state", {"all", "valid", "invalid"}));
   PrefixSelection selection{.max_count = kDefaultPrefixPageSize};
   if (state != "all") selection.is_valid = state == "valid";
@@ -92,7 +92,13 @@ Result<> get_prefixes(Manager& manager, const ApiCall& call) {
     if (selection.max_count == 0)
       return make_input_error("limit must be an integer from 1 to {}", kMaxPrefixPageSize);
   }
-  send_prefixes(*service, asn, std::move(selection), call.reply);
+  auto send = [service, asn, selection = std::move(selection), reply = call.reply] {
+    send_prefixes(*service, asn, selection, reply);
+  };
+  // The ETag follows every change in the registers, so the list must have them too.
+  const bool is_lagging = asn == manager.get_transport().get_local_node().asn &&
+                          service->get_api_prefixes().has_unpublished_changes();
+  is_lagging ? service->wait_until_applied(std::move(send)) : send();
   return {};
 }
 
@@ -226,6 +232,7 @@ void add_prefix_routes(std::vector<Route>& routes) {
                     .handle = get_prefixes,
                     .access = Access::kReadOnly,
                     .query_names = {"after", "asn", "limit", "state"},
+                    .needs_history = true,
                     .is_bulk = true});
   routes.push_back({.method = "PATCH",
                     .path = "/v1/prefixes",

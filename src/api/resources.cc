@@ -135,6 +135,8 @@ Json convert_incident_event(const wire::IncidentEvent& event) {
     }
     case wire::IncidentEvent::kClosed:
       return {{"action", "incident_closed"}};
+    case wire::IncidentEvent::kSilenceS:
+      return {{"action", "detector_silenced"}, {"silence_s", event.silence_s()}};
     case wire::IncidentEvent::kToleratedPps:
       return {{"action", "tolerated_rate_set"}, {"tolerated_pps", event.tolerated_pps()}};
     case wire::IncidentEvent::kClearsToleratedRate:

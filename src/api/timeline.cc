@@ -55,6 +55,8 @@ Json convert_command(const IncidentCommand& command) {
     const Json& choice = record.at("override");
     text = fmt::format("Override for link {} of AS{}: {}", bifrost::describe_link(choice),
                        change.link_override().asn(), describe_override(choice));
+  } else if (change.has_silence_s()) {
+    text = fmt::format("Detector silenced for {} s", change.silence_s());
   } else {
     text = "Tolerated rate set to " +
            (change.has_tolerated_pps() ? format_rate(change.tolerated_pps()) : "automatic");

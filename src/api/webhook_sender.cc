@@ -30,6 +30,13 @@ bool is_receiver_unavailable(const Result<HttpResponse>& response) {
   return !response || response->status >= 500 || response->status == 408 || response->status == 429;
 }
 
+// No notification causes these, so the next one would fail too.
+bool is_outage(const Result<HttpResponse>& response) {
+  return is_receiver_unavailable(response) &&
+         (!response || response->status < 500 ||
+          (response->status >= 502 && response->status <= 504));
+}
+
 }  // namespace
 
 std::optional<WebhookConfig> read_webhook_config(const TomlTable& root) {
@@ -106,7 +113,6 @@ void WebhookSender::deliver_notification(Notification notification, const std::s
       notification.body,
       {{"Content-Type", "application/json"}, {"User-Agent", "bifrost/" BIFROST_VERSION}}};
   while (!stop.stop_requested()) {
-    const int attempt = ++notification.attempt_count;
     const Result<HttpResponse> response = client_->send(request);
     if (response && response->status / 100 == 2) {
       return get_outcome_counter("delivered").Increment();
@@ -119,8 +125,9 @@ void WebhookSender::deliver_notification(Notification notification, const std::s
             ? get_retry_after(response->headers, SystemClock().wall_now(), kMaxWebhookRetryAfter)
             : 0s;
     std::unique_lock lock(mutex_);
-    if (attempt == config_.max_attempt_count) {
-      spdlog::error("dropping a webhook notification after {} attempt(s): {}", attempt, cause);
+    if (!is_outage(response) && ++notification.attempt_count == config_.max_attempt_count) {
+      spdlog::error("dropping a webhook notification after {} rejection(s): {}",
+                    notification.attempt_count, cause);
       get_outcome_counter("dropped").Increment();
       queue_changed_.wait_for(lock, stop, retry_after, [] { return false; });
       return;

@@ -18,7 +18,7 @@ struct WebhookConfig {
   std::filesystem::path token_file;  // Empty: no Authorization header.
   std::filesystem::path ca_file;
   size_t max_queue_length = 4096;
-  int max_attempt_count = 15;  // About 10 minutes.
+  int max_attempt_count = 15;  // About 10 minutes. Attempts during an outage do not count.
   Duration first_retry_delay = 1s;
 };
 

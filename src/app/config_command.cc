@@ -1,6 +1,9 @@
 #include "app/config_command.h"
 
+#include <grp.h>
+#include <pwd.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include <set>
 
@@ -24,24 +27,61 @@ struct CheckOptions {
   bool is_syntax_only = false;
 };
 
-// This command usually runs as root. A daemon instead reads root's files through the group of its
-// role's set-group-ID directory.
-Result<> check_secret_permissions(const path& file) {
+// Returns the status of `directory` if it is a role's: set-group-ID, with the group of its daemon.
+std::optional<struct stat> read_role_directory(const path& directory) {
   struct stat status = {};
-  struct stat directory = {};
+  if (stat(directory.c_str(), &status) != 0 || (status.st_mode & S_ISGID) == 0 ||
+      status.st_gid == 0) {
+    return std::nullopt;
+  }
+  return status;
+}
+
+// The daemon's user is the one whose primary group is that of `role_directory`, or its owner.
+bool is_readable_by_daemon(const struct stat& file, const struct stat& role_directory) {
+  const passwd* owner = getpwuid(file.st_uid);
+  if (file.st_uid != 0 && (file.st_uid == role_directory.st_uid ||
+                           (owner != nullptr && owner->pw_gid == role_directory.st_gid))) {
+    return true;
+  }
+  if ((file.st_mode & S_IRGRP) == 0) return false;
+  if (file.st_gid == role_directory.st_gid) return true;
+  const group* file_group = getgrgid(file.st_gid);
+  for (char** name = file_group != nullptr ? file_group->gr_mem : nullptr;
+       name != nullptr && *name != nullptr; ++name) {
+    const passwd* member = getpwnam(*name);
+    if (member != nullptr && member->pw_gid == role_directory.st_gid) return true;
+  }
+  return false;
+}
+
+// This command usually runs as root, which can read every file.
+Result<> check_secret_permissions(const NodeConfig& config, const path& file) {
+  struct stat status = {};
   if (stat(file.c_str(), &status) != 0) return {};
   if ((status.st_mode & S_IROTH) != 0) {
     fmt::print("warning: {} is a secret, but its mode lets every user read it\n", file.native());
     return {};
   }
-  const bool is_in_role_directory = stat(file.parent_path().c_str(), &directory) == 0 &&
-                                    (directory.st_mode & S_ISGID) != 0 && directory.st_gid != 0;
-  const bool is_group_readable =
-      status.st_gid == directory.st_gid && (status.st_mode & S_IRGRP) != 0;
-  if (!is_in_role_directory || status.st_uid != 0 || is_group_readable) return {};
-  return make_input_error(
-      "the daemon's user cannot read {0}; run: chgrp --reference={1} {0} && chmod 640 {0}",
-      file.native(), file.parent_path().native());
+  // An access control list can name the daemon's user.
+  if (getxattr(file.c_str(), "system.posix_acl_access", nullptr, 0) > 0) return {};
+  for (const path& directory : {config.tls.key_file.parent_path(), file.parent_path()}) {
+    const std::optional<struct stat> role_directory = read_role_directory(directory);
+    if (!role_directory) continue;
+    if (is_readable_by_daemon(status, *role_directory)) return {};
+    return make_input_error(
+        "the daemon's user cannot read {0}; run: chgrp --reference={1} {0} && chmod 640 {0}",
+        file.native(), directory.native());
+  }
+  return {};
+}
+
+Result<> check_bgp_passwords(const NodeConfig& config, const TomlTable& data_plane) {
+  for (const TomlTable& router : data_plane.get_tables("routers")) {
+    if (router.contains("password_file"))
+      BIFROST_TRY(check_secret_permissions(config, router.get_path("password_file")));
+  }
+  return {};
 }
 
 Result<> check_expiry(const path& file, WallTime expiry_time, Duration warning_period) {
@@ -77,7 +117,7 @@ Result<> check_not_revoked(const NodeConfig& config, const CertifiedKey& node) {
 
 Result<TlsCredentials> check_credentials(const NodeConfig& config) {
   BIFROST_ASSIGN(TlsCredentials credentials, load_credentials(config));
-  BIFROST_TRY(check_secret_permissions(config.tls.key_file));
+  BIFROST_TRY(check_secret_permissions(config, config.tls.key_file));
   BIFROST_TRY(check_not_revoked(config, credentials.node));
   BIFROST_ASSIGN(const WallTime expiry_time, get_expiry_time(credentials.node.certificate));
   BIFROST_TRY(check_expiry(config.tls.certificate_file, expiry_time, kExpiryWarningPeriod));
@@ -136,25 +176,25 @@ Result<> check_manager_files(const ManagerConfig& config) {
   BIFROST_ASSIGN(const TlsCredentials credentials, check_credentials(config.node));
   BIFROST_TRY(TokenSet::load(config.api.tokens));
   for (const TokenConfig& token : config.api.tokens)
-    BIFROST_TRY(check_secret_permissions(token.file));
+    BIFROST_TRY(check_secret_permissions(config.node, token.file));
   if (const std::optional<OidcConfig>& oidc = config.api.oidc) {
     BIFROST_TRY(OidcProvider::create(oidc->provider));
-    BIFROST_TRY(check_secret_permissions(oidc->provider.client_secret_file));
+    BIFROST_TRY(check_secret_permissions(config.node, oidc->provider.client_secret_file));
   }
   if (config.webhook) {
     BIFROST_TRY(WebhookSender::create(*config.webhook));
-    BIFROST_TRY(check_secret_permissions(config.webhook->token_file));
+    BIFROST_TRY(check_secret_permissions(config.node, config.webhook->token_file));
   }
   if (config.api.tls) {
     BIFROST_TRY(check_tls_files(*config.api.tls));
-    BIFROST_TRY(check_secret_permissions(config.api.tls->key_file));
+    BIFROST_TRY(check_secret_permissions(config.node, config.api.tls->key_file));
     BIFROST_ASSIGN(const WallTime expiry_time, read_expiry_time(*config.api.tls));
     BIFROST_TRY(
         check_expiry(config.api.tls->certificate_file, expiry_time, kApiExpiryWarningPeriod));
   }
   BIFROST_ASSIGN(const Membership membership,
                  read_membership(config.roster, config.node.id.asn, config.node.data_directory));
-  BIFROST_TRY(check_secret_permissions(config.roster.signing_key_file));
+  BIFROST_TRY(check_secret_permissions(config.node, config.roster.signing_key_file));
   BIFROST_TRY(
       check_accepted_version(*membership.roster, config.roster.file, config.node.data_directory));
   BIFROST_TRY(check_received_roster(membership, config.roster.file, config.node.data_directory));
@@ -179,7 +219,10 @@ Result<NodeConfig> check_file(const path& file, bool is_syntax_only) {
   if (root.contains("inputs")) node = read_probe_config(root).and_then(check_probe_addresses);
   if (root.contains("dataplane"))
     node = read_enforcer_config(root).and_then(check_enforcer_addresses);
-  if (node && !is_syntax_only) BIFROST_TRY(check_credentials(*node));
+  if (!node || is_syntax_only) return node;
+  BIFROST_TRY(check_credentials(*node));
+  if (root.contains("dataplane"))
+    BIFROST_TRY(check_bgp_passwords(*node, root.get_table("dataplane")));
   return node;
 }
 

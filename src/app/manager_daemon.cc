@@ -161,7 +161,7 @@ Result<> run_manager(const std::filesystem::path& config_path) {
     return check_history(manager.get_log());
   });
   runtime->add_reload_handler([&] {
-    roster_loader->reload();
+    roster_loader->reload([&] { publications.get_key_rotator().handle_reload(); });
     audit_certificates(config.node, publications.get_audit());
   });
   runtime->add_settings_reloader("[api], [policy], [[prefixes]] and [[links]]", [&]() -> Result<> {

@@ -125,7 +125,7 @@ bool is_repeated_note(const wire::IncidentNote& first, const wire::IncidentNote&
 // True for the changes of which the registers keep only the latest, but a timeline shows each.
 inline bool is_timeline_command(const wire::IncidentEvent& change) {
   return change.has_repeated_alert() || change.has_tolerated_pps() ||
-         change.clears_tolerated_rate() || change.has_link_override();
+         change.clears_tolerated_rate() || change.has_link_override() || change.has_silence_s();
 }
 
 // Derives the register's key from `value`. Each close of an identifier has a key of its own.

@@ -31,6 +31,7 @@ wire::SettingsVersion SettingsVersionTracker::build_version(const IncidentRecord
   if (has_quorum) previous_times_us_.clear();
   // A later opening follows every setting of the closed incidents that this replica lacks.
   uint64_t time_us = has_quorum ? 0 : target.alert->version.time_us;
+  uint64_t override_time_us = time_us;
   for (const TargetTable::Entries& settings :
        {targets_.list_overlapping(RegisterKind::kOverride, destination),
         targets_.list_overlapping(RegisterKind::kRate, destination),
@@ -44,14 +45,17 @@ wire::SettingsVersion SettingsVersionTracker::build_version(const IncidentRecord
         continue;
       }
       const auto previous = previous_times_us_.find(setting->key);
-      time_us =
-          std::max(time_us, previous == previous_times_us_.end() ? get_change_time_us(*setting)
-                                                                 : previous->second);
+      const uint64_t change_time_us =
+          previous == previous_times_us_.end() ? get_change_time_us(*setting) : previous->second;
+      time_us = std::max(time_us, change_time_us);
+      if (setting->value.has_link_override() || setting->value.has_close())
+        override_time_us = std::max(override_time_us, change_time_us);
     }
   }
   wire::SettingsVersion version;
   *version.mutable_destination() = to_wire(destination);
   version.set_time_us(time_us);
+  version.set_override_time_us(override_time_us);
   version.set_has_quorum(has_quorum);
   return version;
 }

@@ -30,7 +30,8 @@ void DecisionKeeper::attach_storage(const std::optional<wire::StoredDecisions>& 
 }
 
 std::vector<wire::Decision> DecisionKeeper::apply_request(const std::string& manager_name,
-                                                          const wire::EnforcerRequest& request) {
+                                                          const wire::EnforcerRequest& request,
+                                                          bool may_be_delayed) {
   std::vector<wire::Decision> new_decisions;
   for (const wire::Decision& decision : request.decisions()) {
     if (!is_shared(decision) || table_.get_decisions().contains(decision)) continue;
@@ -47,7 +48,15 @@ std::vector<wire::Decision> DecisionKeeper::apply_request(const std::string& man
     return !table_.get_decisions().contains(decision);
   });
   has_changed |= !new_decisions.empty();
+  if (!may_be_delayed && record_history(manager_name, request))
+    has_changed = needs_replacement_ = true;
+  is_dirty_ |= has_changed;
+  if (has_changed) start_write();
+  return new_decisions;
+}
 
+bool DecisionKeeper::record_history(const std::string& manager_name,
+                                    const wire::EnforcerRequest& request) {
   const wire::DecisionHistory history = request.history();
   reported_managers_.insert(manager_name);
   has_all_histories_ |= history == wire::DECISION_HISTORY_COMPLETE ||
@@ -56,13 +65,8 @@ std::vector<wire::Decision> DecisionKeeper::apply_request(const std::string& man
   const bool has_quorum =
       has_all_histories_ ||
       (has_complete_file_ && (history == wire::DECISION_HISTORY_STORED || !has_granted_lease_));
-  if (has_quorum && !std::exchange(is_complete_, true) &&
-      !std::exchange(has_complete_file_, true)) {
-    has_changed = needs_replacement_ = true;
-  }
-  is_dirty_ |= has_changed;
-  if (has_changed) start_write();
-  return new_decisions;
+  return has_quorum && !std::exchange(is_complete_, true) &&
+         !std::exchange(has_complete_file_, true);
 }
 
 void DecisionKeeper::handle_isolation() {

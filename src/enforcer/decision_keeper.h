@@ -32,9 +32,11 @@ class DecisionKeeper {
   // `stored` is absent if the file is missing or corrupt.
   void attach_storage(const std::optional<wire::StoredDecisions>& stored, StoreFunction store);
 
-  // Applies the decisions of `request`. Returns the new ones that the managers need.
+  // Applies the decisions of `request`. Returns the new ones that the managers need. A request
+  // that `may_be_delayed` can predate a revocation, so its history completes nothing.
   std::vector<wire::Decision> apply_request(const std::string& manager_name,
-                                            const wire::EnforcerRequest& request);
+                                            const wire::EnforcerRequest& request,
+                                            bool may_be_delayed);
   // No manager is connected, so they may acknowledge a revocation without this enforcer.
   void handle_isolation();
   // The operators' decisions and the local member's closed incidents.
@@ -57,6 +59,8 @@ class DecisionKeeper {
 
  private:
   bool is_shared(const wire::Decision& decision) const;
+  // Returns true if the file must be written.
+  bool record_history(const std::string& manager_name, const wire::EnforcerRequest& request);
   void record_unstored_decisions(const wire::EnforcerRequest& request);
   void start_write();
   wire::StoredDecisions encode_all_decisions() const;

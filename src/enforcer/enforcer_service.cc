@@ -31,6 +31,14 @@ Result<std::vector<Prefix>> read_verified_sources(const wire::SourceNetworks& me
   return decode_source_networks(message);
 }
 
+// After a partition, the kernel still delivers what a manager sent before it ended the connection.
+// The heartbeats among that data make it responsive, but give a round trip of seconds.
+bool is_connection_current(const std::optional<PeerStatus>& manager) {
+  constexpr Duration kMaxCurrentRoundTrip = 1s;
+  return manager && manager->is_responsive &&
+         manager->round_trip <= kMaxCurrentRoundTrip + manager->overload_allowance;
+}
+
 void translate_request_times(wire::EnforcerRequest& request, const PeerStatus& sender) {
   for (wire::Decision& decision : *request.mutable_decisions()) {
     if (!decision.has_operator_close()) continue;
@@ -70,11 +78,13 @@ EnforcerService::EnforcerService(EventLoop& loop, Transport& transport, DataPlan
   transport_.add_connection_handler([this](const NodeId& peer, bool is_connected) {
     if (peer.role != Role::kManager || peer.asn != transport_.get_local_node().asn) return;
     managers_.erase(peer);
-    const auto is_responsive = [this](const auto& manager) {
-      const auto status = transport_.get_peer_status(manager.first);
-      return status && status->is_responsive;
+    const auto is_current = [this](const auto& manager) {
+      return is_connection_current(transport_.get_peer_status(manager.first));
     };
-    if (std::ranges::none_of(managers_, is_responsive)) keeper_.handle_isolation();
+    if (std::ranges::none_of(managers_, is_current)) {
+      keeper_.handle_isolation();
+      for (auto& [node, manager] : managers_) manager.may_be_delayed = true;
+    }
     if (is_connected) managers_.try_emplace(peer);
     process_changes();
   });
@@ -104,7 +114,11 @@ void EnforcerService::handle_request(const NodeId& sender, const wire::EnforcerR
     for (const std::string& id : request.link_ids()) links.insert({id});
     table_.set_router_links(std::move(links), now);
   }
-  std::ranges::move(keeper_.apply_request(sender.name, request),
+  const auto manager = managers_.find(sender);
+  const bool may_be_delayed = manager != managers_.end() && manager->second.may_be_delayed &&
+                              !is_connection_current(transport_.get_peer_status(sender));
+  if (manager != managers_.end()) manager->second.may_be_delayed = may_be_delayed;
+  std::ranges::move(keeper_.apply_request(sender.name, request, may_be_delayed),
                     std::back_inserter(unsent_decisions_));
   release_held_grants(now);
   for (const wire::LeaseCommand& command : request.commands()) {
@@ -153,19 +167,25 @@ void EnforcerService::confirm_storage(const NodeId& manager, uint64_t command_id
 EnforcerService::CommandOutcome EnforcerService::execute_command(const wire::LeaseCommand& command,
                                                                  TimePoint now) {
   const Asn requester{command.requester_asn()};
-  settings_versions_.raise_version(requester, command.settings_version());
-  const bool is_outdated = settings_versions_.is_outdated(requester, command.settings_version());
+  const wire::SettingsVersion& version = command.settings_version();
+  settings_versions_.raise_version(requester, version);
+  settings_versions_.record_lifts(requester, version, now);
+  const bool is_outdated = settings_versions_.is_outdated(requester, version);
   if (is_outdated) {
     static FaultCounter counter("outdated_orders_total",
                                 "Orders from a replica that lacked a confirmed setting");
-    counter.record(loop_, "a replica of {} lacks a confirmed setting, so it only extends leases",
+    counter.record(loop_, "a replica of {} lacks a confirmed setting, so it changes no lease",
                    requester);
   }
   if (command.is_barrier()) return {};
-  if (command.has_grant()) return grant_lease(command.grant(), is_outdated, now);
-  if (command.has_withdrawal() && is_outdated)
-    return {mark_outdated(make_refusal(command.withdrawal().lease_id(), wire::REFUSAL_NONE, ""))};
-  if (command.has_withdrawal()) return withdraw_lease(command.withdrawal(), now);
+  if (command.has_grant()) return grant_lease(command.grant(), version, now);
+  if (command.has_withdrawal()) {
+    const std::string& lease_id = command.withdrawal().lease_id();
+    if (is_outdated) return {mark_outdated(make_refusal(lease_id, wire::REFUSAL_NONE, ""))};
+    if (const Lease* lease = table_.find_lease(lease_id))
+      settings_versions_.record_withdrawal(requester, version, lease->match.link);
+    return withdraw_lease(command.withdrawal(), now);
+  }
   if (command.has_termination()) {
     const auto& termination = command.termination();
     table_.terminate_lease(termination.lease_id(), termination.detail());
@@ -199,7 +219,7 @@ EnforcerService::CommandOutcome EnforcerService::execute_command(const wire::Lea
 }
 
 EnforcerService::CommandOutcome EnforcerService::grant_lease(const wire::LeaseCommand::Grant& grant,
-                                                             bool has_outdated_settings,
+                                                             const wire::SettingsVersion& version,
                                                              TimePoint now) {
   const Result<Lease> lease = from_wire(grant.lease());
   if (!lease) return {make_refusal("", wire::REFUSAL_INVALID, lease.error().message)};
@@ -212,11 +232,19 @@ EnforcerService::CommandOutcome EnforcerService::grant_lease(const wire::LeaseCo
                        .mode = grant.mode(),
                        .max_requester_rules = grant.max_requester_rules(),
                        .latest_alert = from_wire(grant.latest_alert())};
-  validated.has_outdated_settings = has_outdated_settings;
+  const bool is_new = table_.find_lease(lease->id) == nullptr;
+  validated.has_outdated_settings =
+      is_new ? !settings_versions_.may_create_lease(lease->requester, version, lease->match.link,
+                                                    lease->match.filter, now)
+             : settings_versions_.is_outdated(lease->requester, version);
+  // A replacement withdraws a lease, and the new one would have an outdated rate.
+  const bool may_replace = !settings_versions_.is_outdated(lease->requester, version);
   validated.lease.peer_scope = from_wire(grant.peer_scope());
   add_merged_ids(validated.lease, grant.merged_incident_ids());
-  validated.replaceable_lease_ids.assign(grant.replaceable_lease_ids().begin(),
-                                         grant.replaceable_lease_ids().end());
+  if (may_replace) {
+    validated.replaceable_lease_ids.assign(grant.replaceable_lease_ids().begin(),
+                                           grant.replaceable_lease_ids().end());
+  }
   if (grant.requested_pps() >= kMinRuleRate.pps) {
     validated.requested_rate = std::min(lease->rate, PacketRate{grant.requested_pps()});
   }
@@ -225,7 +253,6 @@ EnforcerService::CommandOutcome EnforcerService::grant_lease(const wire::LeaseCo
     if (!sources) return {make_refusal(*lease, wire::REFUSAL_INVALID, sources.error().message)};
     validated.verified_sources = std::move(*sources);
   }
-  const bool is_new = table_.find_lease(lease->id) == nullptr;
   keeper_.check_reported_revocation(lease->requester, grant.revocation_id());
   validated.reported_revocation_id = grant.revocation_id();
   hold_grant(validated);

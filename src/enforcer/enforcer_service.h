@@ -54,6 +54,7 @@ class EnforcerService {
  private:
   struct Manager {
     bool needs_whole_table = true;
+    bool may_be_delayed = false;  // Its connection has not been current since an isolation.
     wire::EnforcerResponse unsent_response;
   };
   // Changes to the leases of one rule, held back until the data plane has confirmed them.
@@ -77,8 +78,8 @@ class EnforcerService {
 
   void handle_request(const NodeId& sender, const wire::EnforcerRequest& request);
   CommandOutcome execute_command(const wire::LeaseCommand& command, TimePoint now);
-  CommandOutcome grant_lease(const wire::LeaseCommand::Grant& grant, bool has_outdated_settings,
-                             TimePoint now);
+  CommandOutcome grant_lease(const wire::LeaseCommand::Grant& grant,
+                             const wire::SettingsVersion& version, TimePoint now);
   void expire_leases(TimePoint now);
   void hold_grant(LeaseGrant& grant);
   void release_held_grants(TimePoint now);

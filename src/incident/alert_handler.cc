@@ -195,7 +195,8 @@ void AlertHandler::join_incident(const PendingAlert& pending, const IncidentReco
   *change.mutable_repeated_alert()->mutable_alert() = encode_alert(alert);
   change.mutable_repeated_alert()->set_successor_id(pending.own_id);
   IncidentStore::Change repeat = store_.prepare_change(change, alert.actor, pending.version);
-  const auto [time, is_first] = repeat_times_.try_emplace({covering.id, alert.filter}, loop_.now());
+  const auto [time, is_first] =
+      repeat_times_.try_emplace({covering.id, alert.filter, alert.actor}, loop_.now());
   if (is_first || loop_.now() - time->second >= kRepeatedAlertInterval) {
     time->second = loop_.now();
     store_.apply_change(std::move(repeat));

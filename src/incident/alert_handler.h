@@ -66,8 +66,8 @@ class AlertHandler {
   const IncidentCatalog& catalog_;
   IncidentLifecycle& lifecycle_;
   BatchRunner batch_runner_{loop_};
-  // Of the latest event of a repeated alert, by the joined record's id and the alert's filter.
-  std::map<std::pair<std::string, TrafficFilter>, TimePoint> repeat_times_;
+  // Of the latest event of a repeated alert, by the joined record's id, the filter and the actor.
+  std::map<std::tuple<std::string, TrafficFilter, std::string>, TimePoint> repeat_times_;
   std::vector<std::shared_ptr<PendingAlert>> pending_alerts_;
   bool has_scheduled_replies_ = false;
   TimePoint earliest_reply_time_ = TimePoint::min();

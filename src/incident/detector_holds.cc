@@ -251,8 +251,7 @@ const TargetEntry* DetectorHolds::find_timed_silence(const FloodReport& report,
   for (const TargetEntry* silence :
        targets_.list_enclosing(RegisterKind::kSilence, report.filter.destination)) {
     const TrafficFilter& filter = silence->target.filter;
-    if (silence->value.has_timed_silence() &&
-        time < get_silence_end_time(silence->value.timed_silence()) &&
+    if (silence->value.has_timed_silence() && time < store_.find_silence_end_time(*silence) &&
         (filter.vector == wire::VECTOR_ANY || report.consists_of({filter}))) {
       return silence;
     }

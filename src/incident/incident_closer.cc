@@ -87,12 +87,13 @@ void IncidentCloser::send_order(Queue& queue, const Withdrawal& withdrawal) {
   retry->targets.clear();
   const auto on_answer = [this, retry, lacks_nonce](Asn responder, const wire::Answer& answer) {
     if (is_valid_nonce(answer.order().nonce())) retry->nonce = answer.order().nonce();
-    if (lacks_nonce || std::ranges::count(answer.order().leases(), wire::LEASE_STATE_REFUSED,
-                                          &wire::LeaseStatus::state) > 0) {
-      retry->targets.push_back(responder);
-    } else {
+    const bool is_complete =
+        !lacks_nonce && std::ranges::count(answer.order().leases(), wire::LEASE_STATE_REFUSED,
+                                           &wire::LeaseStatus::state) == 0;
+    if (!is_complete) retry->targets.push_back(responder);
+    // The answer to a close lists the ended leases even if another enforcer is missing.
+    if (is_complete || retry->lease_ids.empty())
       on_withdrawn_(retry->incident_id, responder, answer.order());
-    }
   };
   const auto on_done = [this, retry, lacks_nonce,
                         &queue](const std::vector<MemberFailure>& failures) {

@@ -436,10 +436,18 @@ void IncidentReplica::queue_samples(const SampleSet& samples, uint64_t omitted_c
   if (driver_) driver_->notify_samples_offered();
 }
 
-void IncidentReplica::mark_limits_withdrawn(const std::string& incident_id, Asn asn) {
+void IncidentReplica::mark_limits_withdrawn(const std::string& incident_id, Asn asn,
+                                            const wire::OrderAnswer& answer) {
+  // An answer with a refusal covers only the leases that it lists as ended.
+  const auto has_ended = [&](const std::string& lease_id) {
+    const auto& leases = answer.leases();
+    const auto listed = std::ranges::find(leases, lease_id, &wire::LeaseStatus::lease_id);
+    if (listed != leases.end()) return listed->state() != wire::LEASE_STATE_REFUSED;
+    return std::ranges::count(leases, wire::LEASE_STATE_REFUSED, &wire::LeaseStatus::state) == 0;
+  };
   for (wire::IncidentFindings::Lease& lease : *report_.mutable_findings()->mutable_limits()) {
     wire::LeaseStatus& status = *lease.mutable_status();
-    if (lease.asn() == asn.value &&
+    if (lease.asn() == asn.value && has_ended(status.lease_id()) &&
         (status.incident_id() == incident_id || status.incident_id().empty())) {
       mark_withdrawn(status);
     }

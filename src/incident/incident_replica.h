@@ -44,7 +44,8 @@ class IncidentReplica {
   void offer_samples(const SampleSet& samples);
   void queue_samples(const SampleSet& samples, uint64_t omitted_count);
   // Records that `asn` has withdrawn the leases of `incident_id` after the incident was closed.
-  void mark_limits_withdrawn(const std::string& incident_id, Asn asn);
+  void mark_limits_withdrawn(const std::string& incident_id, Asn asn,
+                             const wire::OrderAnswer& answer);
   void record_alert(Duration age = 0s) { alert_time_ = std::max(alert_time_, loop_.now() - age); }
   // This process opened the incident while another replica may have held a duplicate, and has
   // received all of its alerts since.

@@ -139,8 +139,16 @@ void IncidentService::repeat_close(const IncidentRecord& closed, const std::stri
   lifecycle_.log_missing_close(closed);
   IncidentStore::Change change{.version = version};
   if (silence > 0s) {
-    change.writes.push_back(
+    const RegisterWrite& write = change.writes.emplace_back(
         encode_timed_silence(closed, to_unix_ms(loop_.wall_now()), *silence / 1s));
+    // A retry with the same version has its record already.
+    const TargetEntry* previous = catalog_.get_target_table().find_entry(write.key);
+    if (previous == nullptr || previous->version < version) {
+      wire::IncidentEvent event;
+      event.set_incident_id(closed.id);
+      event.set_silence_s(*silence / 1s);
+      store_.append_event(std::move(event), actor);
+    }
   }
   if (version > closed.closure->version || closed.closure->value.actor == kSystemActor) {
     lifecycle_.reconcile_records();

@@ -1,5 +1,6 @@
 #include "incident/incident_store.h"
 
+#include "common/protocol_limits.h"
 #include "common/text.h"
 
 namespace bifrost {
@@ -27,7 +28,9 @@ IncidentStore::IncidentStore(EventLoop& loop, RegisterStore& registers, EventLog
     for (const wire::Register& change : changes) {
       expect_event(change);
       settings_versions_.record_change(change.key(), is_writing_);
-      handlers_.on_target_register(change.key(), catalog_.apply_target_register(change));
+      const TargetEntry* entry = catalog_.apply_target_register(change);
+      track_silence(change.key(), entry);
+      handlers_.on_target_register(change.key(), entry);
     }
   });
   log.subscribe([this](const wire::Event& event) {
@@ -43,6 +46,25 @@ IncidentStore::IncidentStore(EventLoop& loop, RegisterStore& registers, EventLog
 
 void IncidentStore::expect_event(const wire::Register& change) {
   if (!is_writing_ && !is_importing_) restorer_.expect_event(change);
+}
+
+void IncidentStore::track_silence(const std::string& key, const TargetEntry* entry) {
+  silence_timeouts_.erase(key);
+  if (entry == nullptr || !entry->value.has_timed_silence()) return;
+  const wire::TargetRegister::Silence& silence = entry->value.timed_silence();
+  const Duration age = loop_.wall_now() - from_unix_ms(silence.unix_ms());
+  silence_timeouts_[key] = {
+      get_boot_time() + 1s * silence.duration_s() - std::max<Duration>(age, 0s),
+      std::chrono::abs(age) <= kMaxClockSkew};
+}
+
+WallTime IncidentStore::find_silence_end_time(const TargetEntry& silence) const {
+  const WallTime stored_time = get_silence_end_time(silence.value.timed_silence());
+  const SilenceTimeout& timeout = silence_timeouts_.at(silence.key);
+  const WallTime local_time = loop_.wall_now() + (timeout.end_time - get_boot_time());
+  // Without a step, all replicas report the same time.
+  if (std::chrono::abs(local_time - stored_time) <= kMaxClockSkew) return stored_time;
+  return timeout.is_exact ? local_time : std::min(local_time, stored_time);
 }
 
 Result<const IncidentRecord*> IncidentStore::find_incident(const std::string& id) const {

@@ -68,6 +68,10 @@ class IncidentStore {
   void confirm_changes(std::function<void(Result<Durability>)> on_done,
                        Duration timeout = kLocalWriteTimeout);
 
+  // For an entry with a `timed_silence`. Its duration runs on this process's monotonic clock, so
+  // the result moves with a step of the wall clock.
+  WallTime find_silence_end_time(const TargetEntry& silence) const;
+
   // Call periodically. Bounds the registers of closed incidents.
   void delete_old_registers() { retention_.delete_old_registers(); }
   SettingsVersionTracker& get_settings_versions() { return settings_versions_; }
@@ -78,6 +82,13 @@ class IncidentStore {
     EventLog::AppendCallback on_confirmed;
   };
 
+  struct SilenceTimeout {
+    TimePoint end_time;     // On get_boot_time()'s clock.
+    bool is_exact = false;  // Otherwise an upper bound, because the start is not of this clock.
+  };
+
+  TimePoint get_boot_time() const { return loop_.now() + loop_.get_suspended_duration(); }
+  void track_silence(const std::string& key, const TargetEntry* entry);
   void count_copies(EventLog::AppendCallback on_done);
   wire::Event make_event(wire::IncidentEvent change, const std::string& actor) const;
   void expect_event(const wire::Register& change);
@@ -91,7 +102,8 @@ class IncidentStore {
   AuditRestorer restorer_{loop_, registers_, log_, catalog_, handlers_.restores_audit_records};
   IncidentRetention retention_{loop_, registers_, log_, catalog_};
   SettingsVersionTracker settings_versions_{registers_, catalog_.get_target_table()};
-  std::shared_ptr<PendingAppend> latest_append_;  // Null once a confirmation has used it.
+  std::shared_ptr<PendingAppend> latest_append_;            // Null once a confirmation has used it.
+  std::map<std::string, SilenceTimeout> silence_timeouts_;  // By register key.
   bool is_importing_ = false;
   bool is_writing_ = false;
 };

@@ -44,7 +44,7 @@ IncidentSupervisor::IncidentSupervisor(const DriverEnvironment& environment, Tra
               [this](const std::string& id, Asn asn, const wire::OrderAnswer& answer) {
                 const IncidentRecord* primary = catalog_.find_primary(id);
                 if (primary != nullptr && replicas_.contains(primary->id)) {
-                  get_replica(primary->id).mark_limits_withdrawn(id, asn);
+                  get_replica(primary->id).mark_limits_withdrawn(id, asn, answer);
                   findings_recorder_.add_final_counts(primary->id, asn, answer);
                   on_findings_();
                 }

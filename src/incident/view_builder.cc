@@ -36,7 +36,7 @@ IncidentView build_incident_view(const IncidentStore& store, const IncidentSuper
   for (const TargetEntry* silence :
        catalog.get_target_table().list_at(RegisterKind::kSilence, primary.filter.destination)) {
     if (silence->value.timed_silence().incident_id() == primary.id)
-      view.silenced_until = get_silence_end_time(silence->value.timed_silence());
+      view.silenced_until = store.find_silence_end_time(*silence);
   }
   set_displayed_vector(catalog, primary, view);
   PrefixSettings prefix =

@@ -245,13 +245,14 @@ void EnforcerPool::merge_decisions(Enforcer& enforcer, const wire::EnforcerStatu
       callbacks_.on_decision(decision, !is_whole_table);
     }
   }
-  enforcer.view.may_lack_decisions = status.may_lack_decisions();
+  const bool was_complete =
+      !std::exchange(enforcer.view.may_lack_decisions, status.may_lack_decisions());
   if (!status.may_lack_decisions() && !std::exchange(enforcer.has_sent_complete_decisions, true) &&
       std::ranges::all_of(enforcers_ | std::views::values,
                           &Enforcer::has_sent_complete_decisions)) {
     callbacks_.on_complete_decisions();
   }
-  if (is_whole_table) schedule_history(enforcer);
+  if (is_whole_table || was_complete) schedule_history(enforcer);
 }
 
 void EnforcerPool::schedule_history(Enforcer& enforcer) {

@@ -112,7 +112,8 @@ void OrderService::handle_order(const IncomingRequest& request, ReplyFunction re
 }
 
 void OrderService::record_settings_version(Asn requester, const wire::SettingsVersion& version) {
-  if (!sent_settings_versions_.raise_version(requester, version)) return;
+  if (!sent_settings_versions_.raise_version(requester, version) && version.lifted_links().empty())
+    return;
   wire::LeaseCommand command;
   command.set_is_barrier(true);
   set_settings_version(requester, version, command);
@@ -282,8 +283,16 @@ void OrderService::close_incident(const IncomingRequest& request, const ReplyFun
   }
   // An enforcer may hold a lease, or have an unread order, that this replica does not know of.
   enforcers_->confirm_decisions([=, this, origin = request.origin](bool is_confirmed) {
-    if (!is_confirmed) return reply(make_busy_answer());
+    if (!is_confirmed && leases.empty()) return reply(make_busy_answer());
     decisions_->inspect_leases(leases, [=, this](DecisionOutcome outcome) {
+      if (!outcome.is_applied) return reply(make_busy_answer());
+      if (!is_confirmed) {
+        for (wire::LeaseStatus& status : outcome.leases) auditor_->add_final_drop_count(status);
+        // A requester of any release repeats a close whose answer has a refusal.
+        outcome.leases.push_back(
+            make_refusal("", wire::REFUSAL_NONE, "an enforcer has not confirmed the close"));
+        return reply(build_answer(origin, std::move(outcome.leases)));
+      }
       // The requester may lack the last drops of the leases that ended earlier.
       for (wire::LeaseStatus& status : audit_->list_counted_ends(origin, incident_id)) {
         if (std::cmp_less(outcome.leases.size(), kMaxOrderEntryCount) &&
@@ -293,8 +302,7 @@ void OrderService::close_incident(const IncomingRequest& request, const ReplyFun
         }
       }
       for (wire::LeaseStatus& status : outcome.leases) auditor_->add_final_drop_count(status);
-      reply(outcome.is_applied ? build_answer(origin, std::move(outcome.leases))
-                               : make_busy_answer());
+      reply(build_answer(origin, std::move(outcome.leases)));
     });
   });
 }

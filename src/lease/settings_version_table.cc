@@ -1,10 +1,18 @@
 #include "lease/settings_version_table.h"
 
-#include <utility>
+#include <algorithm>
+#include <ranges>
 
-#include "packet/traffic_filter.h"
+#include "packet/filter_algebra.h"
 
 namespace bifrost {
+namespace {
+
+// They bound the memory that a requester can use for one destination.
+constexpr size_t kMaxLiftFilterCount = 8;
+constexpr int kMaxLiftedLinkCount = 64;
+
+}  // namespace
 
 bool SettingsVersionTable::raise_version(Asn requester, const wire::SettingsVersion& version) {
   if (!version.has_quorum()) return false;
@@ -16,19 +24,67 @@ bool SettingsVersionTable::raise_version(Asn requester, const wire::SettingsVers
   destinations.emplace(entry.report_number, *destination);
   if (entries.size() > kMaxSettingsVersionCount)
     entries.erase(destinations.extract(destinations.begin()).mapped());
-  if (version.time_us() <= entry.time_us) return false;
+  const bool has_new_override = version.override_time_us() > entry.override_time_us;
+  if (has_new_override) {
+    entry.override_time_us = version.override_time_us();
+    entry.withdrawn_links.clear();
+  }
+  if (version.time_us() <= entry.time_us) return has_new_override;
   entry.time_us = version.time_us();
   return true;
 }
 
-bool SettingsVersionTable::is_outdated(Asn requester, const wire::SettingsVersion& version) const {
+const SettingsVersionTable::Entry* SettingsVersionTable::find_entry(
+    Asn requester, const wire::SettingsVersion& version) const {
   const auto versions = requesters_.find(requester);
-  if (version.has_quorum() || !version.has_destination() || versions == requesters_.end())
-    return false;
+  if (!version.has_destination() || versions == requesters_.end()) return nullptr;
   const Result<Prefix> destination = from_wire(version.destination());
-  if (!destination) return false;
+  if (!destination) return nullptr;
   const auto entry = versions->second.entries.find(*destination);
-  return entry != versions->second.entries.end() && version.time_us() < entry->second.time_us;
+  return entry != versions->second.entries.end() ? &entry->second : nullptr;
+}
+
+bool SettingsVersionTable::is_outdated(Asn requester, const wire::SettingsVersion& version) const {
+  const Entry* entry = version.has_quorum() ? nullptr : find_entry(requester, version);
+  return entry != nullptr && (version.time_us() < entry->time_us ||
+                              version.override_time_us() < entry->override_time_us);
+}
+
+void SettingsVersionTable::record_lifts(Asn requester, const wire::SettingsVersion& version,
+                                        TimePoint now) {
+  if (!version.has_quorum() || version.lifted_links().empty()) return;
+  Entry* entry = find_entry(requester, version);
+  const Result<TrafficFilter> filter = from_wire(version.filter());
+  if (entry == nullptr || !filter) return;
+  std::erase_if(entry->lifts, [&](const Lift& lift) {
+    return lift.expiry_time <= now || lift.filter == *filter;
+  });
+  if (entry->lifts.size() == kMaxLiftFilterCount) return;
+  Lift lift{.filter = *filter, .expiry_time = now + kLiftReportLifetime};
+  for (const std::string& link : version.lifted_links() | std::views::take(kMaxLiftedLinkCount)) {
+    if (validate_name(link)) lift.links.insert(LinkId{link});
+  }
+  entry->lifts.push_back(std::move(lift));
+}
+
+void SettingsVersionTable::record_withdrawal(Asn requester, const wire::SettingsVersion& version,
+                                             const LinkId& link) {
+  if (Entry* entry = find_entry(requester, version); entry != nullptr && version.has_quorum())
+    entry->withdrawn_links.insert(link);
+}
+
+bool SettingsVersionTable::may_create_lease(Asn requester, const wire::SettingsVersion& version,
+                                            const LinkId& link, const TrafficFilter& filter,
+                                            TimePoint now) const {
+  const Entry* entry = version.has_quorum() ? nullptr : find_entry(requester, version);
+  if (entry == nullptr) return true;
+  const auto is_lifted = [&](const Lift& lift) {
+    return now < lift.expiry_time && lift.links.contains(link) &&
+           intersects_by_vector(lift.filter, filter);
+  };
+  return version.override_time_us() >= entry->override_time_us &&
+         (version.time_us() >= entry->time_us || !entry->withdrawn_links.contains(link)) &&
+         std::ranges::none_of(entry->lifts, is_lifted);
 }
 
 void set_settings_version(Asn requester, const wire::SettingsVersion& version,

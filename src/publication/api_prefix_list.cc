@@ -45,8 +45,12 @@ ApiPrefixList::ApiPrefixList(EventLoop& loop, BackgroundExecutor run_in_backgrou
       registers_(registers),
       has_quorum_(std::move(has_quorum)),
       exchange_(exchange),
-      task_(loop, kApiPublicationInterval,
-            std::bind_front(&ApiPrefixList::start_publication, this)) {
+      task_(loop, kApiPublicationInterval, [this](Callback on_done) {
+        start_publication([this, count = change_count_, on_done = std::move(on_done)] {
+          processed_change_count_ = count;
+          on_done();
+        });
+      }) {
   registers.subscribe(std::string(kPrefixRegisters), [this](auto changes) {
     const auto is_marker = [](const wire::Register& entry) {
       return entry.key().starts_with(kMarkerRegisters);
@@ -219,6 +223,12 @@ void ApiPrefixList::adopt_publication() {
     version = {1, 0};  // Every register takes precedence.
   }
   std::ignore = registers_.write(version, encode_list(join_chunks(published->chunks)), nullptr);
+}
+
+bool ApiPrefixList::awaits_adoption() const {
+  const Publication* published = find_publication();
+  return !exchange_.has_read_other_member() ||
+         (published != nullptr && !has_registers_of(published->content));
 }
 
 // After a restore, a neighbor may have a later list than any register.

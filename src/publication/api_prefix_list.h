@@ -29,6 +29,10 @@ class ApiPrefixList {
                            std::span<const Prefix> withdrawn, RegisterStore::WriteCallback on_done);
   // True when every change has been published, as far as it can be.
   bool is_current() const { return task_.is_idle(); }
+  // True from a change of the list's registers until the end of the run that has read it.
+  bool has_unpublished_changes() const { return processed_change_count_ != change_count_; }
+  // True while another member may hold, or holds, a list of this member that the registers lack.
+  bool awaits_adoption() const;
   // Has an error while the registers' list is not in force.
   const Result<>& get_publication_result() const { return publication_result_; }
 
@@ -68,6 +72,7 @@ class ApiPrefixList {
   std::string base_payload_;   // Of the publication at the start of the current run.
   uint64_t change_count_ = 1;  // Of the list's registers.
   uint64_t confirmed_change_count_ = 0;
+  uint64_t processed_change_count_ = change_count_;
   bool has_unpublished_list_ = false;  // From replace_prefixes().
   std::vector<Prefix> unpublished_additions_;
   Result<> publication_result_;

@@ -9,30 +9,39 @@ namespace {
 
 constexpr Duration kMinReleaseCheckInterval = 1s;
 constexpr Duration kMaxReleaseCheckInterval = 60s;
+constexpr Duration kAdoptionPollInterval = 100ms;
+// The holder of an exposed key must not be able to delay its revocation further.
+constexpr Duration kAdoptionTimeout = 10s;
 
 }  // namespace
 
 KeyRotator::KeyRotator(EventLoop& loop, RosterLoader& loader, const TlsTransport& transport,
-                       PublicationExchange& exchange, VersionSurvey& survey,
-                       RevocationHandler revoke_certificates)
+                       PublicationExchange& exchange, const ApiPrefixList& api_prefixes,
+                       VersionSurvey& survey, RevocationHandler revoke_certificates)
     : loop_(loop),
       loader_(loader),
       transport_(transport),
       exchange_(exchange),
+      api_prefixes_(api_prefixes),
       survey_(survey),
       revoke_certificates_(std::move(revoke_certificates)) {
-  loader.add_reload_handler([this] { start_rotation(); });
-  start_rotation();
+  loader.add_reload_handler([this] { start_rotation(false); });
+  start_rotation(true);
 }
 
-void KeyRotator::start_rotation() {
+void KeyRotator::start_rotation(bool has_loaded_certificates) {
   const std::shared_ptr<const KeyRotation>& rotation = loader_.get_key_rotation();
   // Repeated, because a roster from before a restore may have lacked the CA.
   rotation ? publish_keys(rotation->addition) : clear_warning("key_publication");
   if (rotation && rotation_ && rotation->new_key == rotation_->new_key) return;
-  // The key file is polled, but the certificates change only at a reload.
+  const Publication* revocation = exchange_.find_own_publication(kRevokedKeysSource);
+  const bool is_complete = rotation && revocation != nullptr &&
+                           revocation->message.payload() == rotation->revocation.payload();
+  // The key file is polled, but the certificates change only at a reload. The rotation lacks the
+  // serial number of a loaded certificate that was renewed since.
   if (rotation &&
-      rotation->revocation_list.serial_numbers.contains(transport_.get_own_serial_number())) {
+      ((!has_loaded_certificates && !is_complete) ||
+       rotation->revocation_list.serial_numbers.contains(transport_.get_own_serial_number()))) {
     return;
   }
   rotation_ = rotation;
@@ -41,8 +50,7 @@ void KeyRotator::start_rotation() {
   check_interval_ = kMinReleaseCheckInterval;
   clear_warning("key_rotation");
   if (!rotation_) return certificate_timer_.cancel();
-  const Publication* revocation = exchange_.find_own_publication(kRevokedKeysSource);
-  if (revocation != nullptr && revocation->message.payload() == rotation_->revocation.payload()) {
+  if (is_complete) {
     loader_.prefer_signing_key(rotation_->new_key);
     return revoke_certificates_(rotation_->revocation_list, false);
   }
@@ -72,8 +80,15 @@ void KeyRotator::switch_key_if_supported() {
 void KeyRotator::switch_key() {
   clear_warning("key_rotation");
   loader_.prefer_signing_key(rotation_->new_key);
-  key_timer_ =
-      loop_.schedule(rotation_->grace_period / 2, [this] { publish_keys(rotation_->revocation); });
+  key_timer_ = loop_.schedule(rotation_->grace_period / 2,
+                              [this] { revoke_keys(loop_.now() + kAdoptionTimeout); });
+}
+
+// A restored member adopts the other members' copy of its prefix list only under a valid key.
+void KeyRotator::revoke_keys(TimePoint deadline) {
+  if (!api_prefixes_.awaits_adoption() || loop_.now() >= deadline)
+    return publish_keys(rotation_->revocation);
+  key_timer_ = loop_.schedule(kAdoptionPollInterval, [this, deadline] { revoke_keys(deadline); });
 }
 
 // Updates `ready_members_` from `versions`. Returns nullopt if it contains every member.

@@ -1,5 +1,5 @@
 // Carries out the rotation that the signing key file describes. It publishes the new key at once.
-// The grace period starts when this manager has loaded a certificate that the rotation does not
+// The grace period starts at a reload or start with a certificate that the rotation does not
 // revoke. It signs with the new key after half of that period, and revokes the earlier signing keys
 // and node certificates at its end. No message is therefore signed with a key that its receiver
 // lacks. A key of the roster stays in use until every member has reported that all of its managers
@@ -8,6 +8,7 @@
 
 #include <set>
 
+#include "publication/api_prefix_list.h"
 #include "publication/publication_exchange.h"
 #include "publication/version_survey.h"
 #include "roster/roster_loader.h"
@@ -21,11 +22,15 @@ class KeyRotator {
   using RevocationHandler = std::function<void(const RevocationList& list, bool is_new)>;
 
   KeyRotator(EventLoop& loop, RosterLoader& loader, const TlsTransport& transport,
-             PublicationExchange& exchange, VersionSurvey& survey,
-             RevocationHandler revoke_certificates);
+             PublicationExchange& exchange, const ApiPrefixList& api_prefixes,
+             VersionSurvey& survey, RevocationHandler revoke_certificates);
+
+  // Call once an operator's reload has read the certificates and the key file.
+  void handle_reload() { start_rotation(true); }
 
  private:
-  void start_rotation();
+  void start_rotation(bool has_loaded_certificates);
+  void revoke_keys(TimePoint deadline);
   void switch_key_if_supported();
   void publish_keys(const wire::Signed& message);
   void switch_key();
@@ -37,6 +42,7 @@ class KeyRotator {
   RosterLoader& loader_;
   const TlsTransport& transport_;
   PublicationExchange& exchange_;
+  const ApiPrefixList& api_prefixes_;
   VersionSurvey& survey_;
   RevocationHandler revoke_certificates_;
   std::shared_ptr<const KeyRotation> rotation_;  // The latest one that has started.

@@ -25,7 +25,7 @@ struct Publication {
   wire::Publication content;
   ChunkList chunks;  // One per hash of `content`; null while it is being fetched.
   // The result of verify_publication(). Another member's publication stays in force after its key
-  // is revoked, so that a rotation interrupts no limit. It is then no longer passed on.
+  // is revoked, so that a rotation interrupts no limit. It then goes only to its own member.
   std::optional<PublicKey> signing_key;
   std::optional<KeyUpdate> key_update;
 

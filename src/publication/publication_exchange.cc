@@ -1,5 +1,7 @@
 #include "publication/publication_exchange.h"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 #include <unordered_set>
 
@@ -14,6 +16,8 @@ constexpr size_t kMaxSyncMessageBytes = 1 << 20;
 constexpr size_t kMaxRequestedHashCount = 1024;
 // After this, another peer that has the publication is asked.
 constexpr Duration kFetchTimeout = 1s;
+// A peer can invent the name of an orphaned source, so these must leave room for the real ones.
+constexpr size_t kMaxOrphanedSourceCount = kMaxSourceCount / 2;
 
 void report_invalid_publication(const Clock& clock, const NodeId& sender, const Error& error) {
   static FaultCounter counter("publications_refused_total",
@@ -217,6 +221,10 @@ Result<> PublicationExchange::receive_publication(const NodeId& sender, Publicat
   }
   if (!verify_publication(publication, *roster_.get())) {
     peers_.at(sender).has_unverified_publication = true;
+    if (key.asn == get_local_node().asn && !publication.has_keys()) {
+      if (current == publications_.end()) schedule_withdrawal(key.source);
+      if (current == publications_.end() || !current->second.signing_key) return {};
+    }
     return make_error(ErrorCode::kForbidden, "no known key of {} signed source {}", key.asn,
                       key.source);
   }
@@ -229,6 +237,25 @@ Result<> PublicationExchange::receive_publication(const NodeId& sender, Publicat
     fetches_.insert_or_assign(key, Fetch{std::move(publication), {sender}});
   }
   return {};
+}
+
+// The peer enforces a list under a former key of the local member until any other one replaces it.
+// The empty list has the lowest version, so it replaces none under a valid key.
+void PublicationExchange::schedule_withdrawal(const std::string& source) {
+  if (withdrawal_timers_.contains(source) || withdrawal_timers_.size() >= kMaxOrphanedSourceCount)
+    return;
+  withdrawal_timers_[source] = loop_.schedule(kOrphanedSourceTimeout, [this, source] {
+    const auto own_publications = select_publications(publications_, get_local_node().asn);
+    if (find_own_publication(source) != nullptr ||
+        std::cmp_greater_equal(std::ranges::distance(own_publications), kMaxOrphanedSourceCount)) {
+      return;
+    }
+    wire::Publication content;
+    content.set_source(source);
+    content.set_manager(get_local_node().name);
+    if (publish_content(std::move(content), {}))
+      spdlog::warn("withdrew the prefixes of source {}, whose signing key is lost", source);
+  });
 }
 
 void PublicationExchange::receive_chunks(const NodeId& sender, wire::PublicationSync& message) {
@@ -376,7 +403,7 @@ void PublicationExchange::send_messages() {
     Peer remainder = peer;
     wire::Envelope envelope;
     wire::PublicationSync& message = *envelope.mutable_publication_sync() =
-        build_message(remainder);
+        build_message(node, remainder);
     if (request != requests.end()) {
       remainder.requested_hashes = std::move(request->second);
       for (const std::string& hash : remainder.requested_hashes) message.add_requested_hashes(hash);
@@ -417,7 +444,7 @@ std::map<NodeId, std::set<std::string>> PublicationExchange::assign_fetches() {
 }
 
 // Removes from `peer` what the message contains.
-wire::PublicationSync PublicationExchange::build_message(Peer& peer) {
+wire::PublicationSync PublicationExchange::build_message(const NodeId& node, Peer& peer) {
   wire::PublicationSync message;
   message.set_requests_all(std::exchange(peer.is_resend_needed, false));
   size_t byte_count = 0;
@@ -425,7 +452,11 @@ wire::PublicationSync PublicationExchange::build_message(Peer& peer) {
   while (!peer.unsent_keys.empty() && byte_count < kMaxSyncMessageBytes) {
     const auto entry =
         publications_.find(peer.unsent_keys.extract(std::prev(peer.unsent_keys.end())).value());
-    if (entry == publications_.end() || !entry->second.signing_key) continue;
+    if (entry == publications_.end()) continue;
+    // A member that has lost its keys learns from these what it must replace.
+    const bool is_orphaned = entry->first.asn == node.asn && node.asn != get_local_node().asn &&
+                             !entry->second.chunks.empty();
+    if (!entry->second.signing_key && !is_orphaned) continue;
     *message.add_publications() = entry->second.message;
     byte_count += entry->second.message.ByteSizeLong();
   }

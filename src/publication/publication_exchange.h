@@ -15,6 +15,8 @@ namespace bifrost {
 inline constexpr size_t kMaxSourceCount = 128;  // Of one member.
 // No message says that a peer has announced all of its publications, which it does on connecting.
 inline constexpr Duration kAnnouncementTimeout = 2s;
+// A source whose signing key is lost has this long to publish again before its list is withdrawn.
+inline constexpr Duration kOrphanedSourceTimeout = 10min;
 
 class PublicationExchange {
  public:
@@ -68,6 +70,7 @@ class PublicationExchange {
   void handle_connection_change(const NodeId& node, bool is_connected);
   void handle_message(const NodeId& sender, wire::PublicationSync& message);
   Result<> receive_publication(const NodeId& sender, Publication publication);
+  void schedule_withdrawal(const std::string& source);
   void receive_chunks(const NodeId& sender, wire::PublicationSync& message);
   void complete_fetches();
   Result<> check_limits(const Publication& publication) const;
@@ -80,7 +83,7 @@ class PublicationExchange {
 
   void send_messages();
   std::map<NodeId, std::set<std::string>> assign_fetches();
-  wire::PublicationSync build_message(Peer& peer);
+  wire::PublicationSync build_message(const NodeId& node, Peer& peer);
 
   EventLoop& loop_;
   Transport& transport_;
@@ -96,6 +99,7 @@ class PublicationExchange {
   std::vector<ChangeHandler> handlers_;
   CoalescingTask send_task_;
   Timer fetch_timer_;
+  std::map<std::string, Timer> withdrawal_timers_;  // By source.
 };
 
 }  // namespace bifrost

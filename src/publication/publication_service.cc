@@ -36,7 +36,8 @@ PublicationService::PublicationService(const PublicationEnvironment& environment
                     std::bind_front(&RegisterReplica::has_quorum, &environment.registers),
                     exchange_),
       survey_(environment.loop, environment.requester),
-      rotator_(environment.loop, environment.loader, environment.transport, exchange_, survey_,
+      rotator_(environment.loop, environment.loader, environment.transport, exchange_,
+               api_prefixes_, survey_,
                [this](const RevocationList& list, bool is_new) {
                  environment_.transport.add_revocation_list(list);
                  if (is_new) audit_.record_revocations(list);

@@ -40,6 +40,7 @@ class PublicationService {
 
   const PublicationEnvironment& get_environment() const { return environment_; }
   ApiPrefixList& get_api_prefixes() { return api_prefixes_; }
+  KeyRotator& get_key_rotator() { return rotator_; }
   VersionSurvey& get_survey() { return survey_; }
   MembershipAudit& get_audit() { return audit_; }
   PrefixAudit& get_prefix_audit() { return prefix_audit_; }

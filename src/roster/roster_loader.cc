@@ -298,7 +298,7 @@ std::vector<PublicKey> RosterLoader::list_own_keys() const {
   return keys;
 }
 
-void RosterLoader::reload() {
+void RosterLoader::reload(std::function<void()> on_loaded) {
   const auto membership = std::make_shared<Result<Membership>>();
   run_read_(
       [this, membership, newest = newest_, version = installed_.roster->get_version()] {
@@ -310,9 +310,11 @@ void RosterLoader::reload() {
                          config_.file.native(), local_asn_);
         }
       },
-      [this, membership] {
+      [this, membership, on_loaded = std::move(on_loaded)] {
         apply_membership(*membership);
-        if (*membership) start_version_write();
+        if (!*membership) return;
+        start_version_write();
+        if (on_loaded) on_loaded();
       });
 }
 

@@ -105,8 +105,9 @@ class RosterLoader {
   // not wait for a stalled write.
   void set_read_executor(ReadExecutor executor) { run_read_ = std::move(executor); }
 
-  // For SIGHUP. Works in the background; a failure is logged and changes nothing.
-  void reload();
+  // For SIGHUP. Works in the background; a failure is logged and changes nothing. `on_loaded` runs
+  // after a success.
+  void reload(std::function<void()> on_loaded = nullptr);
 
   // The installed roster, or a newer one from a peer. The holder notifies of each change.
   const SignedRoster& get_newest_roster() const { return *newest_; }

@@ -155,7 +155,40 @@ def test_audit_log_tells_entries_of_one_prefix_apart(start_lab):
     wait_until(lambda: "7001 -> 7003" in run_cli(first, "audit"), 20)
 
 
-@pytest.mark.xfail(strict=True, reason="KnownIssue: a silence ends at a wall time")
+def test_second_close_with_a_silence_is_audited_once(start_lab):
+    manager = start_lab(make_chain()).get_manager(VICTIM_ASN)
+    alert = {"destination": VICTIM, "vector": "tcp_syn"}
+    incident_id = manager.request("POST", "/v1/incidents", alert).body["id"]
+    path = f"/v1/incidents/{incident_id}"
+    assert manager.request("DELETE", path).status == 200
+    token = Path(manager.token_file).read_text().strip()
+    headers = {"Authorization": f"Bearer {token}", "If-Match": manager.get("/v1/version")["etag"]}
+    url = f"{manager.api_url}{path}?silence_s=600"
+    for _ in range(2):
+        assert send_request("DELETE", url, None, headers).status == 200
+    records = manager.get(f"/v1/audit?incident={incident_id}&action=detector_silenced")["records"]
+    assert [(record["actor"], record["silence_s"]) for record in records] == [("lab", 600)]
+    assert list_events(manager, incident_id).count("detector_silenced") == 1
+
+
+def test_audit_log_names_each_source_of_simultaneous_alerts(alliance):
+    member = alliance.add_member()
+    names = ["first", "second", "third"]
+    for name in names:
+        member.run(f"token add {name} --unscoped")
+    alliance.start()
+    alliance.wait_until_ready()
+    manager = member.managers[0]
+    alert = {"destination": "198.18.0.7", "vector": "udp"}
+    operator_token_file = manager.token_file
+    for name in names:
+        manager.token_file = operator_token_file.with_name(f"{name}.token")
+        response = manager.request("POST", "/v1/incidents", alert)
+        assert response.status in (200, 201)
+    records = manager.get(f"/v1/audit?incident={response.body['id']}")["records"]
+    assert {record["actor"] for record in records} >= set(names)
+
+
 def test_clock_step_does_not_prolong_a_silence(start_lab):
     step = {"action": "step_clock", "target": f"manager:{VICTIM_ASN}", "at_s": 0, "until_s": 15}
     lab = start_lab(make_chain(faults=[{**step, "value": 7_200_000}]))

@@ -3,12 +3,13 @@
 import re
 import shutil
 import signal
+import time
 import tomllib
 
 import pytest
 
 from support.lab import wait_until
-from support.loopback_alliance import list_changes
+from support.loopback_alliance import list_changes, wait_for_protected
 
 ALERT = {"destination": "198.18.0.1", "vector": "tcp_syn"}
 RETIRED_KEY_PATTERN = r"(?s)-----BEGIN BIFROST RETIRED KEY.*?END BIFROST RETIRED KEY-----\n"
@@ -78,6 +79,17 @@ def test_registers_are_signed_again_and_need_no_retired_key(alliance):
     assert manager.get(path)["tolerated_pps"] == 777
 
 
+def test_rotation_after_a_renewal_waits_for_the_reload(alliance):
+    member, neighbor = start_alliance(alliance)
+    member.run("certificate renew")
+    member.run("member rotate-node-keys --grace-s 2")
+    wait_until(lambda: count_key_changes(neighbor) >= 1, 20)
+    time.sleep(4)
+    assert count_key_changes(neighbor) == 1
+    member.reload()
+    wait_until(lambda: count_key_changes(neighbor) == 2, 20)
+
+
 def test_grace_period_starts_at_the_reload(alliance):
     member, neighbor = start_alliance(alliance)
     manager = member.managers[0]
@@ -115,6 +127,33 @@ def test_repeated_command_keeps_the_signing_key_in_use_valid(alliance, command_c
     first.resume()
     wait_until(lambda: min(map(count_key_changes, (neighbor, second))) > 2)
     wait_until(lambda: list_unreached(second) == [], 10)
+
+
+def test_rotation_at_a_restore_keeps_the_later_prefix_list(alliance, tmp_path):
+    member = alliance.add_member(options="--grant 10.0.0.0/8")
+    neighbor = alliance.add_member().managers[0]
+    alliance.start()
+    manager = member.managers[0]
+    wait_until(lambda: manager.get("/v1/status")["has_quorum"])
+    assert manager.request("PUT", "/v1/prefixes", {"prefixes": ["10.0.1.0/24"]}).status == 200
+    manager.kill()
+    shutil.copytree(manager.data_directory, tmp_path / "backup")
+    manager.restart()
+    wait_until(lambda: manager.get("/v1/status")["has_quorum"])
+    assert manager.request("PUT", "/v1/prefixes", {"prefixes": ["10.0.2.0/24"]}).status == 200
+    wait_for_protected([neighbor], {"10.0.2.0/24"})
+
+    for node in member.nodes:
+        node.kill()
+    shutil.rmtree(member.directory / "data")
+    shutil.copytree(tmp_path / "backup", manager.data_directory)
+    member.run("member rotate-node-keys --grace-s 2")
+    for node in member.nodes:
+        node.restart()
+    wait_until(lambda: count_key_changes(neighbor) == 2, 30)
+    wait_until(lambda: manager.get("/v1/status")["has_quorum"])
+    assert manager.request("PATCH", "/v1/prefixes", {"add": ["10.0.3.0/24"]}).status == 200
+    wait_for_protected([manager, neighbor], {"10.0.2.0/24", "10.0.3.0/24"}, 20)
 
 
 def test_replica_reports_that_its_signing_key_is_revoked(alliance):

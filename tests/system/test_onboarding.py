@@ -344,7 +344,6 @@ def test_config_check_refuses_a_secret_that_the_daemon_cannot_read(workspace):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="chown requires root")
-@pytest.mark.xfail(strict=True, reason="KnownIssue: only root's files are checked")
 def test_config_check_refuses_a_secret_that_only_an_administrator_can_read(workspace):
     role_directory = workspace.directory / "a/manager"
     for path in (role_directory, *role_directory.iterdir()):
@@ -352,6 +351,29 @@ def test_config_check_refuses_a_secret_that_only_an_administrator_can_read(works
     role_directory.chmod(0o2750)
     os.chown(role_directory / "signing.key", 1000, 1000)
     workspace.assert_refused("config check a", "cannot read a/manager/signing.key")
+    (role_directory / "signing.key").rename(workspace.directory / "a/signing.key")
+    workspace.replace_text("a/manager.toml", "manager/signing.key", "signing.key")
+    workspace.assert_refused("config check a", "cannot read a/signing.key")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="chown requires root")
+def test_config_check_refuses_a_bgp_password_that_the_enforcer_cannot_read(workspace):
+    role_directory = workspace.directory / "a/enforcer"
+    for path in (role_directory, *role_directory.iterdir()):
+        os.chown(path, 0, 1234)
+    role_directory.chmod(0o2750)
+    config_file = workspace.directory / "a/enforcer.toml"
+    config_file.write_text(
+        config_file.read_text().partition("[dataplane]")[0]
+        + '[dataplane]\ntype = "flowspec"\nrouter_id = "192.0.2.10"\n'
+        + 'routers = [{address = "127.0.0.1", password_file = "enforcer/bgp.password"}]\n'
+    )
+    password_file = role_directory / "bgp.password"
+    password_file.write_text("secret")
+    password_file.chmod(0o600)
+    workspace.assert_refused("config check a/enforcer.toml", "cannot read a/enforcer/bgp.password")
+    password_file.chmod(0o640)
+    workspace.run("config check a/enforcer.toml")
 
 
 def test_config_check_names_the_cause(workspace):

@@ -8,6 +8,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import threading
 import time
 from pathlib import Path
 
@@ -173,6 +174,19 @@ def test_list_survives_failed_replicas_and_caches(alliance, tmp_path):
     host.process.send_signal(signal.SIGTERM)
     assert host.process.wait(60) == 0
     assert "RTR Socket" not in host.read_log()
+
+
+def test_read_at_the_other_replica_has_every_confirmed_change(alliance):
+    first, second = alliance.add_member(2, "--grant 10.0.0.0/8").managers
+    alliance.start()
+    wait_until(lambda: all(each.get("/v1/status")["has_quorum"] for each in (first, second)))
+    for index in range(3):
+        prefix = f"10.0.{index}.0/24"
+        second.pause()
+        assert first.request("PATCH", "/v1/prefixes", {"add": [prefix]}).status == 200
+        # The request then waits in the socket beside the change.
+        threading.Timer(0.1, second.resume).start()
+        assert prefix in [entry["prefix"] for entry in second.get("/v1/prefixes")["prefixes"]]
 
 
 def test_withdrawal_reports_its_effect_on_each_prefix(alliance):

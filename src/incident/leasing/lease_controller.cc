@@ -77,6 +77,13 @@ void LeaseController::apply_settings(const IncidentSettings& settings) {
   scope_ = settings.members;
   may_lack_override_ = settings.may_lack_override;
   set_settings_version(settings.settings_version);
+  lifted_links_.clear();
+  for (const auto& choice : settings.link_overrides) {
+    if (choice.mode() == wire::IncidentEvent::LinkOverride::MODE_LIFTED && may_lack_override_ &&
+        settings_version_.has_quorum()) {
+      lifted_links_[Asn{choice.asn()}].insert(choice.link());
+    }
+  }
   overridden_members_.clear();
   for (const auto* choices : {&settings.link_overrides, &settings.request_overrides}) {
     for (const auto& choice : *choices) overridden_members_.insert(Asn{choice.asn()});
@@ -101,6 +108,7 @@ void LeaseController::apply_settings(const IncidentSettings& settings) {
 
 void LeaseController::set_settings_version(const wire::SettingsVersion& version) {
   const bool has_changed = version.time_us() != settings_version_.time_us() ||
+                           version.override_time_us() != settings_version_.override_time_us() ||
                            version.has_quorum() != settings_version_.has_quorum();
   settings_version_ = version;
   if (!has_changed || !std::exchange(has_outdated_settings_, false)) return;
@@ -268,10 +276,11 @@ void LeaseController::announce_settings_version() {
   if (kind_ != LeaseKind::kLimit || !may_lack_override_ || !settings_version_.has_quorum()) return;
   for (const Asn asn : overridden_members_) {
     MemberState& member = members_[asn];
-    if (member.announced_time_us == settings_version_.time_us() || member.has_order_in_flight ||
-        loop_.now() < member.next_announcement_time) {
+    const bool is_due =
+        member.announced_time_us != settings_version_.time_us() ||
+        (lifted_links_.contains(asn) && loop_.now() >= member.next_lift_report_time);
+    if (!is_due || member.has_order_in_flight || loop_.now() < member.next_announcement_time)
       continue;
-    }
     member.next_announcement_time = loop_.now() + kMaxRetryDelay;
     send_order(asn, incident_id_, {.is_renewal = false}, {});
   }

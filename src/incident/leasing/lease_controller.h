@@ -98,6 +98,7 @@ class LeaseController {
     bool has_refused_query = false;  // Since its latest report or order.
     uint64_t announced_time_us = 0;  // Of the latest settings version that it has answered.
     TimePoint next_announcement_time = TimePoint::min();
+    TimePoint next_lift_report_time = TimePoint::min();
     uint64_t revocation_id = 0;  // See wire::Order.
 
     void store_nonce(const std::string& value, TimePoint arrival_time);
@@ -158,7 +159,8 @@ class LeaseController {
   bool may_lack_override_ = false;
   wire::SettingsVersion settings_version_;
   std::set<Asn> overridden_members_;
-  bool has_outdated_settings_ = false;  // A member knows a later version.
+  std::map<Asn, std::set<std::string>> lifted_links_;  // See wire::SettingsVersion.
+  bool has_outdated_settings_ = false;                 // A member knows a later version.
   std::function<void()> on_change_;
   std::map<Asn, MemberState> members_;
   wire::SourceNetworks verified_sources_;

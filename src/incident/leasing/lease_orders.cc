@@ -12,6 +12,7 @@
 #include "lease/lease.h"
 #include "lease/lease_table.h"
 #include "lease/limit_checks.h"
+#include "lease/settings_version_table.h"
 
 namespace bifrost {
 namespace {
@@ -94,6 +95,14 @@ void LeaseController::send_order(Asn asn, const std::string& incident_id, OrderP
   order.set_target_asn(asn.value);
   order.set_revocation_id(members_[asn].revocation_id);
   if (settings_version_.time_us() != 0) *order.mutable_settings_version() = settings_version_;
+  if (const auto lifted = lifted_links_.find(asn);
+      lifted != lifted_links_.end() && kind_ == LeaseKind::kLimit) {
+    wire::SettingsVersion& version = *order.mutable_settings_version();
+    version.mutable_lifted_links()->Add(lifted->second.begin(), lifted->second.end());
+    *version.mutable_filter() = to_wire(filter_);
+    // The next plan can be 2.5 s later.
+    members_[asn].next_lift_report_time = now + kLiftReportLifetime / 6;
+  }
   if (settings_version_.has_quorum()) plan.settings_time_us = settings_version_.time_us();
   // Without a nonce, the order only asks for the state of its leases.
   if (members_[asn].has_valid_nonce(now)) order.set_nonce(members_[asn].nonce);

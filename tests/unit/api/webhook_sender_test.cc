@@ -78,11 +78,31 @@ TEST(WebhookSenderTest, KeepsOrderWhileReceiverIsUnavailable) {
   };
   WebhookSender sender({.max_attempt_count = 3, .first_retry_delay = 0s},
                        std::make_unique<FakeWebhookClient>(handle));
-  for (const char* status : {"200", "429", "503", "204"}) sender.enqueue(status);
+  for (const char* status : {"200", "500", "507", "204"}) sender.enqueue(status);
   is_done.wait();
   EXPECT_THAT(bodies,
-              testing::ElementsAre("200", "200", "429", "429", "429", "503", "503", "503", "204"));
+              testing::ElementsAre("200", "200", "500", "500", "500", "507", "507", "507", "204"));
   EXPECT_EQ(get_dropped_notification_count() - initial_drop_count, 2);
+}
+
+TEST(WebhookSenderTest, KeepsNotificationsInOrderThroughALongOutage) {
+  for (const int status : {0, 408, 429, 502, 503, 504}) {
+    int request_count = 0;
+    std::vector<std::string> delivered_bodies;
+    std::latch is_done(1);
+    const auto handle = [&](const std::string& body) -> Result<HttpResponse> {
+      if (++request_count < 5 && status == 0) return make_error(ErrorCode::kTimeout, "no response");
+      if (request_count < 5) return HttpResponse{status};
+      delivered_bodies.push_back(body);
+      if (body == "closed") is_done.count_down();
+      return HttpResponse{204};
+    };
+    WebhookSender sender({.max_attempt_count = 3, .first_retry_delay = 0s},
+                         std::make_unique<FakeWebhookClient>(handle));
+    for (const char* body : {"opened", "closed"}) sender.enqueue(body);
+    is_done.wait();
+    EXPECT_THAT(delivered_bodies, testing::ElementsAre("opened", "closed")) << status;
+  }
 }
 
 TEST(WebhookSenderTest, WaitsForRetryAfter) {

@@ -98,6 +98,23 @@ TEST_F(DecisionsTest, EnforcerThatWasCutOffFromAllReplicasIsNoQuorum) {
   EXPECT_EQ(count_rules(), 2);
 }
 
+TEST_F(DecisionsTest, DelayedRequestOfAnUnresponsiveReplicaIsNoQuorum) {
+  start_member();
+  ASSERT_EQ(order_limit(), wire::LEASE_STATE_ACTIVE);
+  network_.set_responsive(enforcer_node_, replicas_[1].node, false);
+  MemoryEventLog& log = restarted_logs_.emplace_back(loop_);
+  log.state = HistoryState::kPossiblyStale;
+  log.is_disk_verified = false;
+  restart_manager(0, log, {});
+  loop_.run_for(10s);
+  reconnect_manager(0);
+  loop_.run_for(3s);
+  EXPECT_EQ(order_limit("198.18.0.2"), wire::LEASE_STATE_AWAITING_APPROVAL);
+  network_.set_responsive(enforcer_node_, replicas_[1].node, true);
+  loop_.run_for(3s);
+  EXPECT_EQ(count_rules(), 2);
+}
+
 TEST_F(DecisionsTest, RevocationAtOneReplicaSurvivesLossOfItAndOfEnforcersDisk) {
   const wire::LeaseStatus lease = place_revoked_lease();
   kill_enforcer();

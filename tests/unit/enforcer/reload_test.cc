@@ -295,6 +295,16 @@ TEST_P(MovedLinkTest, CloseEndsTheOldRule) {
   EXPECT_EQ(count_rules(), 0);
 }
 
+TEST_P(MovedLinkTest, CloseListsTheEndedLeaseAndIsRepeatedWhileAnotherEnforcerIsDown) {
+  connect_enforcer(enforcer_node_);
+  const wire::OrderAnswer answer = send_order(make_close()).order();
+  ASSERT_EQ(answer.leases().size(), 2);
+  EXPECT_EQ(answer.leases(0).lease_id(), lease_.lease_id());
+  EXPECT_EQ(answer.leases(0).state(), wire::LEASE_STATE_WITHDRAWN);
+  EXPECT_EQ(answer.leases(1).state(), wire::LEASE_STATE_REFUSED);
+  EXPECT_TRUE(send_order(make_close()).has_busy_retry_after_ms());
+}
+
 TEST_P(MovedLinkTest, OnlyAnEnforcerWithLinksIsMissedAfterItsShutdown) {
   connect_both_enforcers();
   kill_enforcer();

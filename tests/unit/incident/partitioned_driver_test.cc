@@ -18,15 +18,6 @@ class PartitionedDriverTest : public IncidentTest {
     run_for(8s);
     return flood;
   }
-
-  void expect_lift_to_be_overruled() {
-    bool was_limited = false;
-    for (int step = 0; step < 200; ++step) {
-      run_for(100ms);
-      was_limited |= !get_rules().empty();
-    }
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(was_limited), "was_limited");
-  }
 };
 
 TEST_F(PartitionedDriverTest, DoesNotUndoConfirmedLift) {
@@ -52,17 +43,33 @@ TEST_F(PartitionedDriverTest, DoesNotLimitEntryThatWasLiftedBeforeItsFlood) {
   expect_limits_throughout({"c-edge"}, 40s);
 }
 
-TEST_F(PartitionedDriverTest, KnownIssueLaterOpeningOverrulesLift) {
+TEST_F(PartitionedDriverTest, LaterOpeningDoesNotOverruleLift) {
   partition_replicas();
   add_flow(kFromC, 2000);
   open_incident();
   override_link("c-edge", LinkOverride::MODE_LIFTED);
   run_for(3s);
   ASSERT_TRUE(submit_alert(make_alert(), 1));
-  expect_lift_to_be_overruled();
+  expect_limits_throughout({}, 60s);
+  add_flow(kFromD, 2000);
+  kill_manager('a', 0);
+  run_for(10s);
+  EXPECT_EQ(get_limited_links(), Names{"d-edge"});
 }
 
-TEST_F(PartitionedDriverTest, KnownIssueLiftWithVersionBeforeAKnownChangeIsOverruled) {
+TEST_F(PartitionedDriverTest, KnownIssueLaterOpeningOverrulesLiftOfAFailedReplica) {
+  partition_replicas();
+  add_flow(kFromC, 2000);
+  open_incident();
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  run_for(3s);
+  ASSERT_TRUE(submit_alert(make_alert(), 1));
+  kill_manager('a', 0);
+  run_for(40s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{}), "c-edge");
+}
+
+TEST_F(PartitionedDriverTest, LiftWithVersionBeforeAKnownChangeHolds) {
   add_flow(kFromC, 2000);
   open_incident();
   const Version version = get_manager('a').get_registers().create_version();
@@ -78,7 +85,9 @@ TEST_F(PartitionedDriverTest, KnownIssueLiftWithVersionBeforeAKnownChangeIsOverr
     get_service().set_link_override(id_, lift, "test", std::move(on_done), version);
   }));
   run_for(3s);
-  expect_lift_to_be_overruled();
+  expect_limits_throughout({}, 30s);
+  kill_manager('a', 0);
+  expect_limits_throughout({}, 30s);
 }
 
 TEST_F(PartitionedDriverTest, RenewsLeaseWithConfirmedRateAfterTheOtherReplicaHasFailed) {
@@ -121,14 +130,25 @@ TEST_F(PartitionedDriverTest, LimitsNewEntryWhileItLacksOnlyTheCloseOfAnotherVec
   EXPECT_EQ(get_limited_links(), (Names{"c-edge", "d-edge", "d-edge2"}));
 }
 
-TEST_F(PartitionedDriverTest, KnownIssueMissedRatePreventsNewLimitUntilTheIncidentIsReopened) {
+TEST_F(PartitionedDriverTest, MissedRateAllowsNewLimitButNoChange) {
   start_partitioned_flood();
   set_tolerated_pps(70);
   run_for(5s);
+  const double confirmed_pps = get_rule("c-edge").rate.pps;
   kill_manager('a', 0);
   add_flow(kFromD, 2000);
-  run_for(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links().size(), 2), "get_limited_links");
+  run_for(10s);
+  EXPECT_EQ(get_limited_links(), (Names{"c-edge", "d-edge"}));
+  EXPECT_EQ(get_rule("c-edge").rate.pps, confirmed_pps);
+}
+
+TEST_F(PartitionedDriverTest, MissedOverridePreventsNewLimitUntilTheIncidentIsReopened) {
+  start_partitioned_flood();
+  override_link("d-edge", LinkOverride::MODE_LIFTED);
+  run_for(5s);
+  kill_manager('a', 0);
+  add_flow(kFromD, 2000);
+  expect_limits_throughout({"c-edge"}, 30s);
   ASSERT_TRUE(close_incident(1));
   run_for(1s);
   ASSERT_TRUE(submit_alert(make_alert(), 1));

@@ -192,6 +192,32 @@ TEST_F(PublicationExchangeTest, OnlyTheMembersCaRotatesItsKeyAndAThiefsVersionTh
   EXPECT_THAT(get_keys(), testing::ElementsAre(old_key.public_key));
 }
 
+TEST_F(PublicationExchangeTest, MemberThatHasLostItsKeysWithdrawsTheSourcesThatDoNotReturn) {
+  connect_chain({1, 2, 3});
+  publish_prefixes(1, parse_prefixes({"10.1.1.0/24"}));
+  const auto publish_second_source = [&] {
+    ASSERT_TRUE(get_node(1).exchange.publish_prefixes(
+        "bmp/second", 1, split_into_chunks(parse_prefixes({"10.1.2.0/24"}))));
+    loop_.run_for(3s);
+  };
+  publish_second_source();
+  network_.disconnect(get_id(1), get_id(2));
+  loop_.run_for(2s);
+  stop_node(1);
+  std::filesystem::remove(get_store_file(1));
+  const PrivateKey new_key = generate_private_key();
+  members_[0].signing_keys = {new_key.public_key};
+  for (const uint32_t number : {2, 3}) install_roster(number);
+  get_node(1).signer = Ed25519Signer({1}, new_key);
+  connect_chain({1, 2});
+  loop_.run_for(9min);
+  EXPECT_TRUE(is_protected(3, "10.1.1.1"));
+  publish_second_source();
+  loop_.run_for(2min);
+  EXPECT_FALSE(is_protected(3, "10.1.1.1"));
+  EXPECT_TRUE(is_protected(3, "10.1.2.1"));
+}
+
 TEST_F(PublicationExchangeTest, KeysOfManyMembersChangeTheRosterOncePerMessage) {
   std::vector<KeyRotation> rotations;
   for (uint32_t asn = 100; asn < 150; ++asn) {
