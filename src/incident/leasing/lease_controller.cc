@@ -226,6 +226,7 @@ void LeaseController::send_orders(const DesiredLimits& desired, bool may_create)
           lease.assumed_flood_time = lease.flood_time;
       }
       lease.pause = limit->pause;
+      lease.peak_threshold = limit->peak_threshold;
       lease.is_foreign_override = false;
       lease.count = limit->count;
       lease.overlaps = limit->overlaps;

@@ -27,6 +27,12 @@ struct FloodPause {
   double max_later_pps = 0;
 };
 
+// The highest recent flood threshold of a rule with classes, which follows the link's clients.
+struct PeakThreshold {
+  double pps = 0;
+  TimePoint time = TimePoint::min();  // When the threshold was last at least half of `pps`.
+};
+
 // The fractions of a limit's packets that other limits count too: those of entries upstream, and
 // those of a wider vector on the same link.
 using LimitOverlaps = std::map<LimitKey, double>;
@@ -47,6 +53,7 @@ struct DesiredLimit {
   double delivered_pps = 0;
   double flood_threshold_pps = 0;  // See LimitDecision.
   FloodPause pause;
+  PeakThreshold peak_threshold;
   bool corrects_flood_time = false;  // The signs after `pause` were proven traffic.
   std::optional<double> legitimate_loss;
   bool is_manual = false;          // An operator has ordered a limit on the link.

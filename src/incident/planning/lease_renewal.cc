@@ -73,6 +73,22 @@ bool passes_only_clients(const PlanInput& input, const DirectedLink& link,
           assessment.traffic.incomplete_count == 0);
 }
 
+PeakThreshold update_peak_threshold(PeakThreshold peak, double threshold_pps, TimePoint now) {
+  if (peak.time < now - kLimitHoldTime) peak.pps = 0;
+  if (2 * threshold_pps < peak.pps) return peak;
+  return {std::max(peak.pps, threshold_pps), now};
+}
+
+// Classes hide a pulse from the victim, so the clients that are sampled at other times do not
+// explain its peak. A crowd passes the classes, and raises `peak_threshold` within seconds.
+bool has_hidden_pulse(const TrackedLease& lease, const LinkCount& count, double threshold_pps,
+                      const PeakThreshold& peak_threshold, TimePoint now) {
+  constexpr Duration kMaxCrowdSamplingDelay = 5s;
+  return lease.requested.classes().retransmitted_pps() > 0 && count.offered_pps <= threshold_pps &&
+         count.peak_time < now - kMaxCrowdSamplingDelay &&
+         count.peak_pps > kMaxRetransmissionFactor * peak_threshold.pps;
+}
+
 // Returns the highest count that the link's clients alone can cause behind a plain SYN rule.
 // Their samples understate it, because the rule drops them too. The ceiling may have learned the
 // flood, so the count must also have halved, or be near what the rule passes.
@@ -212,6 +228,7 @@ std::optional<DesiredLimit> keep_limit(const PlanInput& input, const Verdicts& v
   }
   TimePoint& flood_time = desired.flood_time;
   FloodPause& pause = desired.pause = lease.pause;
+  desired.peak_threshold = update_peak_threshold(lease.peak_threshold, threshold_pps, input.now);
   desired.corrects_flood_time =
       count && desired.count &&
       has_proven_rise(input, key, pause, *desired.count, *count, threshold_pps);
@@ -220,7 +237,8 @@ std::optional<DesiredLimit> keep_limit(const PlanInput& input, const Verdicts& v
   if (!count) {
     flood_time = std::max(flood_time, infer_unobserved_flood_time(input, lease));
   } else if (count->peak_pps > threshold_pps &&
-             !(assessment && passes_only_clients(input, key.link, *assessment))) {
+             (!(assessment && passes_only_clients(input, key.link, *assessment)) ||
+              has_hidden_pulse(lease, *count, threshold_pps, desired.peak_threshold, input.now))) {
     flood_time =
         std::max(flood_time, count->offered_pps > threshold_pps ? count->time : count->peak_time);
   } else if (assessment && count->offered_pps > threshold_pps &&

@@ -44,6 +44,7 @@ struct TrackedLease {
   // retention window. Each is higher than all later ones.
   std::vector<OwnCount> own_peaks;
   FloodPause pause;
+  PeakThreshold peak_threshold;
   double max_offered_pps = 0;  // Of all counts.
   std::optional<double> legitimate_loss;
   uint64_t reported_drop_count = 0;  // At `drop_time`.

@@ -51,6 +51,24 @@ TEST_F(LimitLifeCycleTest, RetransmissionsBehindPlainRuleDoNotProlongLimit) {
   EXPECT_EQ(get_limited_links(), Names{});
 }
 
+TEST_F(LimitLifeCycleTest, PastCrowdsBehindClassesDoNotProlongLimit) {
+  traffic_.are_answers_visible = true;
+  Flow& clients = add_clients(kFromC, 50);
+  start_alliance();
+  Flow& flood = add_flow(kFromC, 2000);
+  open_incident();
+  run_for(10s);
+  flood.pps = 0;
+  for (const Duration crowd_duration : {2s, 12s}) {
+    run_for(15s);
+    clients.pps = 400;
+    run_for(crowd_duration);
+    clients.pps = 50;
+  }
+  run_for(31s);
+  EXPECT_EQ(get_limited_links(), Names{});
+}
+
 TEST_F(LimitLifeCycleTest, KnownIssueClientsOfABlackholedVictimProlongPlainRule) {
   traffic_.are_answers_visible = true;
   data_plane_traits_['d'] = {};
