@@ -69,6 +69,10 @@ void IncidentDriver::inherit_findings(const wire::IncidentFindings& findings,
   }
   scheduler_.record_plan(record_.has_named_entry(), true);
   inherit_leases(findings, report_time);
+  // The first plan keeps those that an order covers.
+  for (const wire::IncidentFindings::Lease& limit : findings.limit_history()) {
+    if (const std::optional<LimitKey> key = parse_limit_key(limit)) ordered_rules_.insert(*key);
+  }
   redirects_.inherit_findings(findings, report_time);
   reflections_.inherit_findings(findings, report_time);
   rounds_.inherit_state(findings, std::move(unreached));
@@ -407,7 +411,7 @@ bool IncidentDriver::may_send_limit_request() const {
   if (settings_.mode != wire::REQUESTER_MODE_AUTOMATIC || has_harmful_rule_) return false;
   if (!settings_.members.is_whole_alliance() || !settings_.legacy_vector_ids.empty()) return false;
   // It would also count the handshakes that a rule has made fail.
-  if (counts_.drops_acks()) return false;
+  if (counts_.may_drop_acks()) return false;
   return !callbacks_.may_lack_close() && settings_.hosts.empty() &&
          settings_.aggregate_leases.empty() &&
          std::ranges::all_of(settings_.link_overrides, [](const auto& choice) {

@@ -152,6 +152,7 @@ class IncidentDriver {
   EntryRecord record_;
   FlowLinkRecord flow_record_;
   Overload overload_;
+  std::set<LimitKey> ordered_rules_;   // See LimitPlan.
   bool has_preliminary_name_ = false;  // The outstanding round has named an entry.
   bool has_harmful_rule_ = false;      // The latest plan has withheld one.
 

@@ -214,7 +214,8 @@ bool IncidentDriver::reconcile_limits(const SampleStream* logged_stream) {
       {victim_.offered_pps, compute_line_rate({victim_.offered_pps}, {victim_.offered_bps}).bps},
       {},
       logged_stream,
-      has_complete_load};
+      has_complete_load,
+      std::move(ordered_rules_)};
   capacity_.has_recent_profile |= has_restarted_victim_probe(input, victim_);
   input.capacity.has_recent_profile = capacity_.has_recent_profile;
   input.capacity.fallback_ceilings_pps =
@@ -222,6 +223,7 @@ bool IncidentDriver::reconcile_limits(const SampleStream* logged_stream) {
           ? std::map<Vector, double>()
           : find_fallback_ceilings(input);
   LimitPlan plan = plan_limits(input);
+  ordered_rules_ = std::move(plan.ordered_rules);
   has_harmful_rule_ =
       std::ranges::count(plan.proposals | std::views::values, wire::PROPOSAL_REASON_HARMFUL,
                          &wire::IncidentFindings::Proposal::reason) > 0;

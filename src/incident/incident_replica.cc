@@ -218,8 +218,9 @@ void IncidentReplica::start_driving(IncidentSettings settings) {
   ping_timer_.cancel();
   driver_ = std::make_unique<IncidentDriver>(environment_, std::move(settings), offered_samples_,
                                              callbacks_);
-  driver_->inherit_findings(report_.findings(), decode_unreached(report_.unreached()),
-                            report_time_);
+  wire::IncidentFindings findings = report_.findings();
+  limit_history_.write_history(findings);
+  driver_->inherit_findings(findings, decode_unreached(report_.unreached()), report_time_);
   driver_->inherit_nonces(report_.nonces(), report_time_);
   if (auto normal = decode_held_profile(profile_)) driver_->inherit_profile(std::move(*normal));
   if (had_visible_answers_) driver_->inherit_answer_visibility();

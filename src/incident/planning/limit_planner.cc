@@ -19,7 +19,8 @@ namespace bifrost {
 namespace {
 
 // An operator's order applies to the link's groups with a proposed rule. Without any, it
-// applies to the largest group, unless the link has a limit.
+// applies to the largest group, unless the link has a limit. Once it has covered a rule, it does
+// not move to another group, which may be the clients that remain after a flood.
 void order_limit(const PlanInput& input, const Verdicts& verdicts, DesiredLimits& limits,
                  const LinkOverride& choice) {
   const DirectedLink link = get_directed_link(choice);
@@ -33,16 +34,19 @@ void order_limit(const PlanInput& input, const Verdicts& verdicts, DesiredLimits
     if (is_pinned || assessment.traffic.get_rate_pps() > desired.limit.rate_pps())
       limits.try_emplace(key, std::move(desired));
   };
+  const bool has_covered_rule = std::ranges::any_of(
+      input.ordered_rules, [&](const LimitKey& key) { return matches_override(key, choice); });
   const std::pair<const LimitKey, Assessment>* largest = nullptr;
   bool has_proposal = false;
   for (auto element = verdicts.assessments.lower_bound({link});
        element != verdicts.assessments.end() && element->first.link == link; ++element) {
     if (!is_matched(*element)) continue;
     const auto& [key, assessment] = *element;
-    if (find_proposal_reason(assessment.decision.reason)) {
+    if (find_proposal_reason(input, assessment)) {
       has_proposal = true;
       add_limit(key, assessment);
     }
+    if (!is_pinned && has_covered_rule && !input.ordered_rules.contains(key)) continue;
     if (largest == nullptr ||
         assessment.traffic.sample_count > largest->second.traffic.sample_count) {
       largest = &*element;
@@ -50,6 +54,19 @@ void order_limit(const PlanInput& input, const Verdicts& verdicts, DesiredLimits
   }
   if (largest != nullptr && !has_proposal && std::ranges::none_of(limits, is_matched))
     add_limit(largest->first, largest->second);
+}
+
+std::set<LimitKey> list_ordered_rules(const PlanInput& input, const DesiredLimits& limits,
+                                      const Proposals& proposals) {
+  std::set<LimitKey> rules;
+  const auto add_rule = [&](const LimitKey& key) {
+    if (get_override_mode(input, key) == LinkOverride::MODE_ORDERED)
+      rules.insert({key.link, update_exemptions(key.rule, input.settings)});
+  };
+  std::ranges::for_each(input.ordered_rules, add_rule);
+  std::ranges::for_each(limits | std::views::keys, add_rule);
+  std::ranges::for_each(proposals | std::views::keys, add_rule);
+  return rules;
 }
 
 // The outbound limit that replaces such a lease drops the link's headers, so only its counts can
@@ -116,6 +133,7 @@ LimitPlan plan_limits(PlanInput input) {
     plan.limit_states.erase(link);
   }
   name_expired_leases(input, plan.entries);
+  plan.ordered_rules = list_ordered_rules(input, limits, plan.proposals);
   plan.limits = std::move(limits);
   return plan;
 }

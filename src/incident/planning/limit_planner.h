@@ -17,6 +17,8 @@ struct LimitPlan {
   Proposals proposals;
   LimitStates limit_states;
   Overload overload;
+  // The rules and proposals that the operator's current orders cover or have covered.
+  std::set<LimitKey> ordered_rules;
 };
 
 // Returns the limits that `verdicts`, the held leases and the operator's choices call for.

@@ -30,6 +30,19 @@ void remove_dropped_handshakes(double passed_ack_fraction, LinkTraffic& traffic)
                                  : trial_count - std::min(trial_count, traffic.complete_count);
 }
 
+// Clients whose ACKs are dropped send no more SYNs than before. Within the link's ceiling, a rule
+// with unknown drops therefore explains all failed handshakes.
+double bound_passed_ack_fraction(const PlanInput& input, const DirectedLink& link,
+                                 const TrafficGroup& group, const LinkTraffic& traffic) {
+  if (input.counts.has_unmeasured_ack_rule(link)) {
+    const std::optional<LinkCount> count = input.counts.find_count(link, group.filter, input.now);
+    const double ceiling_pps =
+        input.counts.find_ceiling(link, group.filter).value_or(group.ceiling_pps.value_or(0));
+    if ((count ? count->peak_pps : traffic.get_rate_pps()) <= ceiling_pps) return 0;
+  }
+  return input.counts.get_passed_ack_fraction(link);
+}
+
 // True if a group is separable, or another vector is above the destination's ceiling.
 bool has_other_flood(const SampleStream& stream, size_t group_index) {
   const std::vector<TrafficGroup>& groups = stream.found_groups;
@@ -206,7 +219,8 @@ LinkTraffic build_traffic(const PlanInput& input, const LeaseIndex& lease_index,
   traffic.has_transit = has_transit(input.streams, entry.key.link, get_placement(entry.key.kind));
   const GroupEvidence& evidence = entry.groups[group_index];
   traffic.complete_count = count_concurrent_completions(input, stream, entry, group_index);
-  const double passed_ack_fraction = input.counts.get_passed_ack_fraction(entry.key.link);
+  const double passed_ack_fraction =
+      bound_passed_ack_fraction(input, entry.key.link, stream.found_groups[group_index], traffic);
   const bool drops_acks = passed_ack_fraction < 1;
   if (drops_acks) remove_dropped_handshakes(passed_ack_fraction, traffic);
   if (traffic.unserved_pps > 0 && has_outbound_syn_rule(input)) {
@@ -236,7 +250,9 @@ LinkTraffic build_traffic(const PlanInput& input, const LeaseIndex& lease_index,
                           input.leases.find_link_leases(entry.key.link).empty();
   // The counts are current, so the clients that raise the ceiling of ACKs must be too.
   bool has_clients = false;
-  const auto get_link = [](const ConfirmedEntry& each) -> auto& { return each.key.link; };
+  const auto get_link = [](const ConfirmedEntry& each) -> auto& {
+    return each.key.link;
+  };
   for (const ConfirmedEntry& own : std::ranges::equal_range(input.streams.front()->found.entries,
                                                             entry.key.link, {}, get_link)) {
     if (own.traffic.empty()) continue;

@@ -30,6 +30,7 @@ struct PlanInput {
   const SampleStream* logged_stream = nullptr;  // Its round has just ended.
   // The victim's probes now see all the traffic that its budget was learned from.
   bool has_complete_load = false;
+  std::set<LimitKey> ordered_rules;  // Of the previous plan. See LimitPlan.
 };
 
 // A member can report thousands of entries, so no step for one entry iterates over all leases.

@@ -114,8 +114,7 @@ Proposals withhold_limits(const PlanInput& input, const Verdicts& verdicts, Desi
   }
   for (const LimitKey& key : proposals | std::views::keys) limits.erase(key);
   for (const auto& [key, assessment] : verdicts.assessments) {
-    const std::optional<wire::ProposalReason> reason =
-        find_proposal_reason(assessment.decision.reason);
+    const std::optional<wire::ProposalReason> reason = find_proposal_reason(input, assessment);
     if (reason && !limits.contains(key) &&
         get_override_mode(input, key) != LinkOverride::MODE_LIFTED) {
       proposals.try_emplace(key, build_proposal(key, build_limit(input, key, assessment), *reason));

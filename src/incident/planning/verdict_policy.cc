@@ -88,4 +88,20 @@ std::optional<wire::ProposalReason> find_proposal_reason(wire::VerdictReason rea
   return std::nullopt;
 }
 
+std::optional<wire::ProposalReason> find_proposal_reason(const PlanInput& input,
+                                                         const Assessment& assessment) {
+  if (assessment.decision.reason != wire::VERDICT_REASON_NO_CEILING)
+    return find_proposal_reason(assessment.decision.reason);
+  const SampleStream& stream = *input.streams.front();
+  if (assessment.stream != &stream || assessment.group->uses_handshakes ||
+      assessment.traffic.sample_count < kMinGroupSampleCount) {
+    return std::nullopt;
+  }
+  const std::vector<LinkTraffic>& totals = stream.found.totals;
+  const auto largest = std::ranges::max_element(totals, {}, &LinkTraffic::delivered_pps);
+  if (largest - totals.begin() != assessment.group - stream.found_groups.data())
+    return std::nullopt;
+  return wire::PROPOSAL_REASON_POSSIBLE_CROWD;
+}
+
 }  // namespace bifrost

@@ -1,7 +1,7 @@
 // Turns the flood verdicts that the destination's policy does not act on into proposals.
 #pragma once
 
-#include "incident/planning/plan_input.h"
+#include "incident/planning/assessment.h"
 
 namespace bifrost {
 
@@ -19,5 +19,9 @@ TimePoint find_renewable_time(const PlanInput& input, const TrafficGroup& group,
 
 // Absent unless a verdict with `reason` comes with a proposed rule.
 std::optional<wire::ProposalReason> find_proposal_reason(wire::VerdictReason reason);
+
+// Also proposes the victim's largest group if no probe knows its normal rate.
+std::optional<wire::ProposalReason> find_proposal_reason(const PlanInput& input,
+                                                         const Assessment& assessment);
 
 }  // namespace bifrost

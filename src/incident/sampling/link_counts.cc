@@ -1,5 +1,6 @@
 #include "incident/sampling/link_counts.h"
 
+#include <cmath>
 #include <ranges>
 
 #include "common/protocol_limits.h"
@@ -193,6 +194,7 @@ LinkCounts::DropsByRule LinkCounts::measure_drops(Asn asn, const wire::Enforceme
     // The enforcer reads the counter only now and then, so a short interval gives no rate.
     const Duration interval = time - drops.change_time;
     if (interval < kMinDropInterval) continue;
+    drops.has_rate = !drops.has_rate || drops.pps > 0 || packet_count == drops.packet_count;
     drops.pps = static_cast<double>(packet_count - drops.packet_count) / to_seconds(interval);
     if (std::exchange(drops.packet_count, packet_count) == packet_count) continue;
     drops.change_time = time;
@@ -217,6 +219,7 @@ LinkCounts::HidingRules LinkCounts::estimate_hidden_drops(Asn asn,
     const auto known = previous.find({link, *filter});
     HidingRule& rule = rules[{link, *filter}] =
         known == previous.end() ? HidingRule{.limit_time = member.time} : known->second;
+    if (count->offered_pps >= 1) rule.bits_per_packet = count->bits_per_packet;
     const double total_pps = sum_rates(limit);
     if (total_pps < std::exchange(rule.max_passed_pps, total_pps)) rule.limit_time = member.time;
     // The class for retransmissions is mostly idle, so drops that fit a count explain it better.
@@ -272,6 +275,20 @@ double LinkCounts::sum_hidden_pps(const MemberCounts& member, const LinkCount& c
                          : sum_pps;
 }
 
+// A rule's drops have the size of the packets that it passes, and not of all in `count`.
+double LinkCounts::estimate_hidden_packet_bits(const MemberCounts& member, const LinkCount& count,
+                                               const DirectedLink& link,
+                                               const TrafficFilter& filter) {
+  double sum_pps = 0;
+  double sum_bps = 0;
+  for (const auto& [key, rule] : member.hiding_rules) {
+    if (key.first != link || rule.bits_per_packet == 0 || !contains(filter, key.second)) continue;
+    sum_pps += rule.hidden_pps;
+    sum_bps += rule.hidden_pps * rule.bits_per_packet;
+  }
+  return sum_pps > 0 ? sum_bps / sum_pps : count.bits_per_packet;
+}
+
 std::optional<LinkCount> LinkCounts::find_count(const DirectedLink& link,
                                                 const TrafficFilter& filter, TimePoint now) const {
   const auto found = members_.find(link.asn);
@@ -280,6 +297,9 @@ std::optional<LinkCount> LinkCounts::find_count(const DirectedLink& link,
   if (!count) return count;
   if (const double hidden_pps = sum_hidden_pps(found->second, *count, link, filter);
       hidden_pps > 0) {
+    count->bits_per_packet = std::lerp(
+        count->bits_per_packet, estimate_hidden_packet_bits(found->second, *count, link, filter),
+        hidden_pps / (count->offered_pps + hidden_pps));
     count->offered_pps += hidden_pps;
     if (count->offered_pps > count->peak_pps) {
       count->peak_pps = count->offered_pps;
@@ -340,18 +360,33 @@ double LinkCounts::get_passed_ack_fraction(const DirectedLink& link) const {
     const auto& [key, rate_pps] = *rule;
     const std::optional<LinkCount> count = find_count(link, key.second, counts.time);
     double offered_pps = count ? count->recent_peak_pps : 0;
-    // Another incident's rule has no count here.
+    // Another incident's rule has no count here, and its rate of drops may be too low.
     if (const auto drops = counts.drops.find(key); !count && drops != counts.drops.end())
-      offered_pps = rate_pps + drops->second.pps;
+      offered_pps = rate_pps + kMaxDropRateError * drops->second.pps;
     if (offered_pps > rate_pps) fraction *= rate_pps / offered_pps;
   }
   return fraction;
 }
 
-bool LinkCounts::drops_acks() const {
+bool LinkCounts::has_unmeasured_ack_rule(const DirectedLink& link) const {
+  const auto member = members_.find(link.asn);
+  if (member == members_.end()) return false;
+  const MemberCounts& counts = member->second;
+  for (auto rule = counts.ack_rule_rates_pps.lower_bound({link, {}});
+       rule != counts.ack_rule_rates_pps.end() && rule->first.first == link; ++rule) {
+    const auto drops = counts.drops.find(rule->first);
+    if (std::ranges::count(*counts.filters, rule->first.second) == 0 &&
+        (drops == counts.drops.end() || !drops->second.has_rate)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool LinkCounts::may_drop_acks() const {
   return std::ranges::any_of(members_ | std::views::values, [&](const MemberCounts& member) {
     return std::ranges::any_of(member.ack_rule_rates_pps | std::views::keys, [&](const auto& key) {
-      return get_passed_ack_fraction(key.first) < 1;
+      return get_passed_ack_fraction(key.first) < 1 || has_unmeasured_ack_rule(key.first);
     });
   });
 }

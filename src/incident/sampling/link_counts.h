@@ -40,7 +40,9 @@ class LinkCounts {
   std::vector<std::pair<DirectedLink, TrafficFilter>> list_rules() const;
   // The part of the clients' ACKs that those rules pass on `link`.
   double get_passed_ack_fraction(const DirectedLink& link) const;
-  bool drops_acks() const;  // On any link.
+  // True if a rule on `link` drops an unknown part of the ACKs, which that fraction leaves out.
+  bool has_unmeasured_ack_rule(const DirectedLink& link) const;
+  bool may_drop_acks() const;  // On any link.
 
  private:
   // Any router may drop a packet before its probe sees it, so a count is at least the drops.
@@ -48,6 +50,7 @@ class LinkCounts {
     uint64_t packet_count = 0;
     TimePoint change_time;
     double pps = 0;
+    bool has_rate = false;  // `pps` is not the mean of an interval in which the drops resumed.
     TimePoint rate_time{};  // The rule still dropped packets after this time.
     // The latest report, which may be newer than `change_time`.
     uint64_t reported_count = 0;
@@ -65,6 +68,7 @@ class LinkCounts {
     TimePoint first_time = limit_time;
     bool is_saturated = false;  // The probe counts about as much as the rule passes, or more.
     double hidden_pps = 0;
+    double bits_per_packet = 0;  // Of the latest packets that it passed. 0 if unknown.
   };
   using HidingRules = std::map<std::pair<DirectedLink, TrafficFilter>, HidingRule>;
 
@@ -85,6 +89,8 @@ class LinkCounts {
                                            const MemberCounts& member, const HidingRules& previous);
   static double sum_hidden_pps(const MemberCounts& member, const LinkCount& count,
                                const DirectedLink& link, const TrafficFilter& filter);
+  static double estimate_hidden_packet_bits(const MemberCounts& member, const LinkCount& count,
+                                            const DirectedLink& link, const TrafficFilter& filter);
   static std::optional<LinkCount> find_probe_count(const MemberCounts& member,
                                                    const DirectedLink& link,
                                                    const TrafficFilter& filter);

@@ -75,6 +75,35 @@ TEST_F(LinkCountsTest, AddsDropsThatTheProbeDoesNotSee) {
   EXPECT_EQ(record_answer(10s, 100, 29'000), 3000);
 }
 
+TEST_F(LinkCountsTest, HiddenDropsHaveThePacketSizeOfTheirRule) {
+  const TrafficFilter all_vectors{filter_.destination};
+  wire::QueryAnswer answer;
+  wire::LinkResult& link = *answer.add_links();
+  link.set_link(link_.id.value);
+  wire::DirectionResult& result = *link.add_results();
+  const auto set_rates = [](wire::RateReport& rates, double pps, double bps) {
+    rates.set_offered_pps(pps);
+    rates.set_offered_bps(bps);
+    rates.set_peak_pps(pps);
+    rates.set_counted_ms(60'000);
+  };
+  set_rates(*result.mutable_rates(), 220, 200 * 5000 + 20 * 320);
+  set_rates(*result.add_further_rates(), 20, 20 * 320);
+  RoundOutcome outcome{
+      .filters = std::make_shared<std::vector<TrafficFilter>>(std::vector{all_vectors, filter_}),
+      .result = std::make_shared<RoundResult>(Asn{1}, WeightedSamples())};
+  outcome.result->add_answer(link_.asn, answer);
+  wire::LeaseStatus& lease = *outcome.reports[link_.asn].add_leases();
+  lease.mutable_limit()->set_link(link_.id.value);
+  *lease.mutable_limit()->mutable_filter() = to_wire(filter_);
+  lease.mutable_limit()->set_rate_pps(20);
+  lease.mutable_hidden_drops()->set_rate_pps(2980);
+  counts_.record_outcome(outcome);
+  const LinkCount count = counts_.find_count(link_, all_vectors, outcome.query_time).value();
+  EXPECT_EQ(count.offered_pps, 3200);
+  EXPECT_NEAR(count.offered_pps * count.bits_per_packet, 200 * 5000 + 3000 * 320, 1);
+}
+
 TEST_F(LinkCountsTest, IgnoresLateReadingsOfDropsThatTheProbeCounts) {
   record_answer(0s, 3000, 0);
   EXPECT_EQ(record_answer(10s, 3000, 45'000), 3000);

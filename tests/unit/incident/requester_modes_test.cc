@@ -63,6 +63,44 @@ TEST_F(PrefixPolicyTest, OrderedProposalSurvivesATakeover) {
   EXPECT_LT(measure_delivered_pps(flood, 5s), 0.02 * flood.pps);
 }
 
+TEST_F(PrefixPolicyTest, OrderOfAProposalDoesNotMoveToTheClientsAfterItsFlood) {
+  Flow& flood = start_flood(300, {.verdict_policy = wire::VERDICT_POLICY_GATED});
+  run_for(5s);
+  override_link("c-edge", LinkOverride::MODE_ORDERED, 100);
+  run_for(5s);
+  ASSERT_EQ(get_rule("c-edge").match.filter.source_port, 123);
+  flood.pps = 0;
+  run_for(75s);
+  expect_limits_throughout({}, 10s);
+  kill_manager('a', 0);
+  expect_limits_throughout({}, 20s);
+  flood.pps = 300;
+  run_for(15s);
+  EXPECT_EQ(get_rule("c-edge").match.filter.source_port, 123);
+}
+
+TEST_F(PrefixPolicyTest, LargestVectorIsProposedWhileNoProbeHasACeiling) {
+  start_alliance();
+  add_flow(kFromC, 100).spec.vector = wire::VECTOR_TCP_ACK;
+  add_flow(kFromD, 100).spec.vector = wire::VECTOR_TCP_ACK;
+  Flow& flood = add_flow(kFromC, 3000);
+  flood.spec.vector = wire::VECTOR_UDP;
+  for (const std::string end : {"a-victim@a", "c-edge@c", "d-edge@d"}) {
+    kill_probe(end);
+    start_probe(end);
+  }
+  open_incident({.filter = {make_alert().filter.destination}});
+  expect_limits_throughout({}, 15s);
+  const auto proposals = get_view().findings.proposals();
+  ASSERT_EQ(proposals.size(), 1);
+  EXPECT_EQ(proposals[0].limit().link(), "c-edge");
+  EXPECT_GT(proposals[0].legitimate_loss_fraction(), 0.9);
+  override_link("c-edge", LinkOverride::MODE_ORDERED);
+  run_for(2s);
+  EXPECT_EQ(get_rule("c-edge").match.filter.vector, wire::VECTOR_UDP);
+  EXPECT_LT(measure_delivered_pps(flood, 5s), 0.02 * flood.pps);
+}
+
 TEST_F(PrefixPolicyTest, DryRunSurvivesATakeoverWithoutTheMembersReport) {
   const Flow& flood = start_flood(3000, {.mode = wire::REQUESTER_MODE_OBSERVE});
   run_for(5s);

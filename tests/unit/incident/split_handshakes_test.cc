@@ -350,6 +350,59 @@ TEST_F(PlainAckRuleTest, SynFloodOnItsLinkIsLimited) {
   EXPECT_EQ(get_rules().size(), 2);
 }
 
+// The rule belongs to the incident of the /24, so the host's driver has no count of it.
+class PrefixAckRuleTest : public IncidentTest {
+ protected:
+  void limit_ack_flood() {
+    traffic_.are_answers_visible = true;
+    add_clients(kFromC, 300);
+    start_alliance();
+    Flow& udp_flood = add_flow(kFromD, 2000);
+    udp_flood.spec.vector = wire::VECTOR_UDP;
+    udp_flood.spec.source_port = 4444;
+    open_incident({.filter = {make_alert().filter.destination}});
+    run_for(7s);
+    Flow& ack_flood = add_flow(kFromC, 4000, "198.18.0.2");
+    ack_flood.spec.vector = wire::VECTOR_TCP_ACK;
+    ack_flood.host_count = 200;
+    run_for(2s);
+    ASSERT_TRUE(submit_alert({.filter = {*parse_prefix("198.18.0.0/24")}}));
+    run_for(2s);
+    ASSERT_EQ(get_rule("c-edge").match.filter,
+              TrafficFilter(*parse_prefix("198.18.0.0/24"), wire::VECTOR_TCP_ACK));
+  }
+
+  bool has_syn_rule() {
+    return std::ranges::any_of(get_rules(), [](const Rule& rule) {
+      return rule.match.filter.vector == wire::VECTOR_TCP_SYN;
+    });
+  }
+};
+
+TEST_F(PrefixAckRuleTest, ClientsOfAHostGetNoSynRule) {
+  traffic_.counts_drops = true;
+  ASSERT_NO_FATAL_FAILURE(limit_ack_flood());
+  for (int second = 0; second < 50; ++second) {
+    run_for(1s);
+    ASSERT_FALSE(has_syn_rule()) << second << " s";
+  }
+}
+
+TEST_F(PrefixAckRuleTest, ClientsOfAHostGetNoSynRuleWithoutADropCounter) {
+  ASSERT_NO_FATAL_FAILURE(limit_ack_flood());
+  for (int second = 0; second < 50; ++second) {
+    run_for(1s);
+    ASSERT_FALSE(has_syn_rule()) << second << " s";
+  }
+}
+
+TEST_F(PrefixAckRuleTest, SynFloodOnAHostIsLimited) {
+  ASSERT_NO_FATAL_FAILURE(limit_ack_flood());
+  add_flow(kFromC, 3000);
+  run_for(10s);
+  EXPECT_TRUE(has_syn_rule());
+}
+
 // The inbound probes see answers only to the clients. Those to forged sources take another route.
 TEST_F(IncidentTest, SynFloodWithHiddenAnswersIsUndecidedWithoutTheVictimsProbe) {
   traffic_.are_answers_visible = true;
