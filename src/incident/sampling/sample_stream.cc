@@ -67,8 +67,9 @@ void defer_rate_tests(std::span<const TrafficGroup> previous_groups,
     const auto previous =
         std::ranges::find(previous_groups, signature.plain_filter, &TrafficGroup::filter);
     const auto rest = std::ranges::find(groups, signature.plain_filter, &TrafficGroup::filter);
+    // enable_rate_tests() has cleared `is_outside_flood` of a possible crowd, and does so again.
     if (previous != previous_groups.end() && rest != groups.end() && !rest->is_signature)
-      rest->is_outside_flood |= previous->is_outside_flood;
+      rest->is_outside_flood |= previous->is_outside_flood || previous->may_be_crowd;
   }
 }
 
