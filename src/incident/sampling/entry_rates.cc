@@ -88,6 +88,50 @@ std::map<EntryKey, double> count_delivered_packets(const EvidenceWindow::Round& 
   return counts;
 }
 
+bool is_only_unobserved_arrival(const MemberObservation& member, const LinkObservation& link) {
+  return !member.has_unprobed_edge_links && member.unprobed_peers.empty() &&
+         std::ranges::none_of(member.links, [&](const LinkObservation& other) {
+           return &other != &link && other.is_inbound() && !other.unknown_samples.empty();
+         });
+}
+
+// The samples in the gap of an entry's probe end at a boundary of its member. Removes the entry's
+// part from their `weights`, and returns it by link. If they may have entered on another link, that
+// part is what the entry counts beyond its matches.
+std::map<DirectedLink, double> take_gap_weights(const EvidenceWindow::Round& round,
+                                                std::span<double> weights) {
+  std::vector<std::optional<Asn>> upstream_asns(weights.size());
+  std::vector<const LinkObservation*> gap_links;
+  for (const auto& [key, attribution] : round.attributions) {
+    const LinkObservation* link = round.result->find_link(key.link);
+    if (key.kind == EntryKind::kBoundary) {
+      for (const uint32_t sample : attribution.samples)
+        upstream_asns[sample] = attribution.upstream_asn;
+    } else if (key.kind == EntryKind::kIngress && link->has_gap && !link->has_transit() &&
+               !link->has_missing_probe() && attribution.samples.size() >= kMinGroupSampleCount) {
+      gap_links.push_back(link);
+    }
+  }
+  std::map<DirectedLink, double> link_weights;
+  for (const LinkObservation* link : gap_links) {
+    auto gap_samples = link->unknown_samples | std::views::filter([&](uint32_t sample) {
+                         return upstream_asns[sample] == link->link.asn;
+                       });
+    double gap_weight = 0;
+    for (const uint32_t sample : gap_samples) gap_weight += weights[sample];
+    double weight = gap_weight;
+    if (!is_only_unobserved_arrival(*round.result->find_member(link->link.asn), *link)) {
+      weight = link->get_offered_pps() * to_seconds(round.result->get_samples().duration);
+      for (const uint32_t sample : link->matched_samples) weight -= weights[sample];
+      weight = std::min(weight, gap_weight);
+    }
+    if (weight <= 0) continue;
+    for (const uint32_t sample : gap_samples) weights[sample] *= 1 - weight / gap_weight;
+    link_weights[link->link] = weight;
+  }
+  return link_weights;
+}
+
 // Returns the weight of the samples whose first entry is unknown, which have a share too.
 double count_untraced_packets(const EvidenceWindow::Round& round, std::span<const double> weights) {
   std::vector<bool> is_traced(round.result->get_sample_count());
@@ -247,6 +291,9 @@ void EntryRates::add_round(const EvidenceWindow& window, const RoundOutcome& out
   };
   const bool has_rates = samples.duration > Duration::zero();
   Tally tally{to_seconds(has_rates ? samples.duration : round->newest_time - round->oldest_time)};
+  const double delivered_count = std::reduce(weights.begin(), weights.end());
+  for (const auto& [link, weight] : take_gap_weights(*round, weights))
+    tally.links[link] = {weight, weight};
   for (const auto& [key, packet_count] : count_delivered_packets(*round, weights)) {
     tally.links[key.link].packet_count += packet_count;
     if (key.kind != EntryKind::kReentry) tally.links[key.link].first_entry_count += packet_count;
@@ -279,7 +326,6 @@ void EntryRates::add_round(const EvidenceWindow& window, const RoundOutcome& out
     counts = {count, count - std::min(count * reentry_fraction,
                                       sum_upstream_pps(*round, link) * tally.duration_s)};
   }
-  const double delivered_count = std::reduce(weights.begin(), weights.end());
   for (const LinkTally& counts : tally.links | std::views::values)
     tally.packet_count += counts.first_entry_count;
   tally.packet_count = counted_pps.empty()

@@ -1,5 +1,6 @@
 // L1: each entry's share of the traffic before the limits.
 #include "incident/sampling/entry_rates.h"
+#include "tests/unit/evidence/test_rounds.h"
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -14,7 +15,8 @@ TEST(EntryRatesTest, InheritedRatesDoNotDiluteFurtherEntry) {
   SampleStream stream{SampleSource::kHistory};
   stream.found.entries = {{.key = {inherited}, .delivered_pps = 200},
                           {.key = {further}, .delivered_pps = 800}};
-  rates.add_stream(stream, [](const DirectedLink&) { return std::nullopt; }, 0);
+  rates.add_stream(
+      stream, [](const DirectedLink&) { return std::nullopt; }, 0);
   EXPECT_NEAR(rates.get_rate(inherited).pps, 200, 1e-6);
   EXPECT_NEAR(rates.get_rate(further).pps, 800, 1e-6);
 }
@@ -32,6 +34,55 @@ TEST(EntryRatesTest, SilentMemberKeepsItsPartOfAStream) {
   stream.found.entries.push_back({.key = {silent}, .sample_fraction = 0.75});
   rates.add_stream(stream, find_count, 1000);
   EXPECT_NEAR(rates.get_rate(silent).pps, 750, 1e-6);
+}
+
+// The probe of `east` has recorded 60 of its 300 packets. The other 240 end at a boundary.
+class EntryGapTest : public testing::Test {
+ protected:
+  // Returns the rates of `east` and of all links, if the probe of `east` reports `east_pps`.
+  std::pair<double, double> measure_rates(double east_pps,
+                                          const std::map<DirectedLink, double>& counted_pps) {
+    const RoundOutcome outcome{.result = make_round(make_range(0, 400))};
+    wire::QueryAnswer victim_answer;
+    add_matches(add_member_link(victim_answer, "a-b", east_.asn), 1, make_range(0, 400));
+    outcome.result->add_answer(Asn{1}, victim_answer);
+    wire::QueryAnswer answer;
+    answer.set_has_unprobed_edge_links(has_unprobed_link_);
+    wire::DirectionResult& exit = add_member_link(answer, "a-b", Asn{1});
+    exit.set_direction(wire::DIRECTION_OUT);
+    add_matches(exit, 1, make_range(0, 400));
+    wire::DirectionResult& east = add_edge_link(answer, east_.id.value);
+    add_matches(east, 1, make_range(0, 60));
+    *east.mutable_unknown() = encode_index_set(make_range(60, 340));
+    east.add_gaps()->set_lost_fraction(1);
+    east.mutable_rates()->set_offered_pps(east_pps);
+    wire::DirectionResult& west = add_edge_link(answer, west_.id.value);
+    add_matches(west, 1, make_range(300, 100));
+    west.mutable_rates()->set_offered_pps(100);
+    outcome.result->add_answer(east_.asn, answer);
+    EvidenceWindow window;
+    window.add_round(outcome.result);
+    EntryRates rates;
+    rates.add_round(window, outcome, counted_pps);
+    return {std::round(rates.get_rate(east_).pps), std::round(rates.get_total_pps())};
+  }
+
+  const DirectedLink east_{Asn{2}, LinkId{"east"}};
+  const DirectedLink west_{Asn{2}, LinkId{"west"}};
+  bool has_unprobed_link_ = false;
+};
+
+TEST_F(EntryGapTest, OnlyUnobservedLinkGetsTheSamplesOfItsGap) {
+  EXPECT_EQ(measure_rates(100, {}), std::pair(300.0, 400.0));
+}
+
+TEST_F(EntryGapTest, CountedPacketsOfTheGapAreInTheTotalOnce) {
+  EXPECT_EQ(measure_rates(300, {{east_, 300}, {west_, 100}}), std::pair(300.0, 400.0));
+}
+
+TEST_F(EntryGapTest, LinkBesideAnUnprobedOneGetsAtMostItsCount) {
+  has_unprobed_link_ = true;
+  EXPECT_EQ(measure_rates(100, {}), std::pair(100.0, 400.0));
 }
 
 class ShareTest : public IncidentTest {
