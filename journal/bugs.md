@@ -140,6 +140,12 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 ## Signatures and verdicts
 
 - [Clients that the victim had learned only provisionally became a signature](bug-provisional-clients-become-signature.md)
+- [A new signature got a crowd's links limited](bug-new-signature-limits-crowd.md)
+- [A flood on a new prefix got not even a proposal](bug-no-proposal-without-ceiling.md)
+- [A prefix's ACK rule got a host's clients a SYN rule](bug-prefix-ack-rule-causes-syn-rule.md)
+- [The limit on a pulsed SYN flood ended between its pulses](bug-clients-refute-hidden-pulse.md)
+- [An order moved to the link's clients after its flood](bug-order-moves-to-clients.md)
+- [A later `udp` order throttled pinned DNS responses](bug-udp-order-throttles-dns-pin.md)
 - [A saturated victim was within its budget](bug-gate-load-omits-traffic.md)
 - [Innocent links were limited for good within the budget](bug-gate-load-counts-twice.md)
 - [Other incidents' drops opened the gate, or were missing from it](bug-other-incidents-drops-in-gate.md)
@@ -182,6 +188,8 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Rates and shares
 
+- [Drops before the probe had the clients' packet size](bug-hidden-drops-get-clients-size.md)
+- [A rule that dropped only part of its flood read `limited`](bug-partly-effective-rule-reads-limited.md)
 - [An entry's share is too low behind an overloaded probe of the victim](bug-share-behind-overloaded-victim-probe.md)
 - [Intersecting signatures passed more than the capacity](bug-intersecting-signatures-exceed-capacity.md)
 - [An alert with a port counted other ports' handshakes](bug-answer-rate-of-other-ports.md)

@@ -61,20 +61,34 @@ bool passes_flood(const PlanInput& input, const LimitKey& key, const DesiredLimi
          (desired.is_manual || desired.flood_time > input.now - kEvidenceWindow);
 }
 
-// True if the victim's samples since the rule's arrival show most of what the link counts, at over
-// twice the rule's rates.
-bool delivers_flood(const LimitKey& key, const TrackedLease& lease, const Assessment* assessment,
-                    double rate_pps) {
+// Returns the part of the link's count that the victim's samples since the rule's arrival show, or
+// 0 unless they show over `min_pps`.
+double measure_delivered_fraction(const LimitKey& key, const TrackedLease& lease,
+                                  const Assessment* assessment, double min_pps) {
   constexpr Duration kRoutePropagationTime = 2s;
-  constexpr double kMinDeliveredFraction = 0.75;
   if (key.link.direction != wire::DIRECTION_IN || assessment == nullptr ||
       !assessment->is_current || assessment->evidence->samples.empty() ||
-      assessment->evidence->get_oldest_time() < lease.state_time + kRoutePropagationTime) {
-    return false;
+      assessment->evidence->get_oldest_time() < lease.state_time + kRoutePropagationTime ||
+      assessment->traffic.delivered_pps <= min_pps) {
+    return 0;
   }
   const LinkTraffic& traffic = assessment->traffic;
-  return traffic.delivered_pps >
-         std::max(kMinDeliveredFraction * traffic.offered_pps, 2 * rate_pps);
+  return traffic.delivered_pps / std::max(traffic.offered_pps, traffic.delivered_pps);
+}
+
+// True if over a quarter of the flood evades the rule. Copies match on every link that carries one,
+// so their samples may have passed another link.
+bool is_partly_evaded(const PlanInput& input, const LimitKey& key, const TrackedLease& lease,
+                      const Assessment* assessment, double rate_pps) {
+  constexpr double kMaxDeliveredFraction = 0.25;
+  if (measure_delivered_fraction(key, lease, assessment, kMinEvasionFactor * rate_pps) <=
+      kMaxDeliveredFraction) {
+    return false;
+  }
+  return std::ranges::none_of(input.streams.front()->window.get_rounds(), [&](const auto& round) {
+    const auto entry = round.attributions.find({key.link});
+    return entry != round.attributions.end() && !entry->second.repeated_samples.empty();
+  });
 }
 
 // True if no rule that may receive the packets of `key` has dropped one since `start`. Another
@@ -90,14 +104,17 @@ bool lacks_drops_since(const PlanInput& input, const LimitKey& key,
 }
 
 // True if a measurement contradicts the rule of `key`, which is one of the link's `rules`. Nothing
-// confirms an announced rule, so the victim's samples decide. An active rule has a drop counter,
-// which must rise while the link counts over twice the rule's rates.
+// confirms an announced rule, so the victim's samples decide. An active rule also has a drop
+// counter, which must rise while the link counts over twice the rule's rates.
 bool is_ineffective(const PlanInput& input, const LimitKey& key,
                     const std::set<TrafficFilter>& rules, const Assessment* assessment) {
   const TrackedLease* lease = input.leases.find_enforced_lease(key);
   if (lease == nullptr) return false;
   const double rate_pps = std::max(lease->get_total_pps(), lease->status->limit().rate_pps());
-  const bool is_delivered = delivers_flood(key, *lease, assessment, rate_pps);
+  if (is_partly_evaded(input, key, *lease, assessment, rate_pps)) return true;
+  constexpr double kMinDeliveredFraction = 0.75;
+  const bool is_delivered =
+      measure_delivered_fraction(key, *lease, assessment, 2 * rate_pps) > kMinDeliveredFraction;
   if (lease->status->state() == wire::LEASE_STATE_ANNOUNCED) return is_delivered;
   const std::optional<LinkCount> count = input.counts.find_count(key.link, key.rule, input.now);
   if (!count || count->offered_pps <= 2 * rate_pps) return false;

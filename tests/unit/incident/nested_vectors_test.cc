@@ -73,6 +73,21 @@ TEST_F(NestedVectorsTest, UdpPinSetsNoRateOfDnsIncident) {
   EXPECT_EQ(list_driver_overrides(dns_id).size(), 0);
 }
 
+TEST_F(NestedVectorsTest, LaterUdpOrderPassesPinnedRateOfDnsResponses) {
+  start_alliance();
+  start_dns_flood();
+  open_incident(make_vector_alert(wire::VECTOR_DNS_RESPONSE));
+  override_link("c-edge", LinkOverride::MODE_PINNED, 500);
+  open_incident(make_vector_alert(wire::VECTOR_UDP));
+  for (const std::optional<double> rate_pps : {std::optional<double>(), std::optional(100.0)}) {
+    override_link("c-edge", LinkOverride::MODE_ORDERED, rate_pps);
+    run_for(10s);
+    ASSERT_EQ(get_rules().size(), 2);
+    for (const Rule& rule : get_rules())
+      EXPECT_GE(rule.rate.pps, 500) << to_string(rule.match.filter);
+  }
+}
+
 TEST_F(NestedVectorsTest, UdpRulePassesLaterRateOfDnsResponses) {
   start_alliance();
   start_dns_flood();

@@ -16,6 +16,7 @@ TEST_F(LimitStatesTest, EachFloodOfALinkNeedsARuleOrALift) {
   EXPECT_EQ(get_state(), wire::LIMIT_STATE_UNLIMITED);
   add_lease({kEdge, get_filter(ntp)}, 45);
   wire::LeaseStatus& status = *add_lease({kEdge, get_filter(ssdp)}, 45).status;
+  for (LinkTraffic& traffic : stream_.found.entries[0].traffic) traffic.delivered_pps = 45;
   EXPECT_EQ(get_state(), wire::LIMIT_STATE_LIMITED);
   status.set_state(wire::LEASE_STATE_AWAITING_APPROVAL);
   EXPECT_EQ(get_state(), wire::LIMIT_STATE_UNLIMITED);
@@ -69,16 +70,27 @@ TEST_F(LimitStatesTest, ActiveRuleIsIneffectiveIfItDropsNoneOfItsFlood) {
   EXPECT_EQ(get_state(), wire::LIMIT_STATE_INEFFECTIVE);
   lease.status->set_dropped_packet_count(1000);
   EXPECT_EQ(get_state(), wire::LIMIT_STATE_INEFFECTIVE);
-  lease.drop_time = now_ - 1s;
-  EXPECT_EQ(get_state(), wire::LIMIT_STATE_LIMITED);
   // The counter may be outdated, so it needs the samples' confirmation.
-  lease.drop_time = lease.state_time;
   stream_.found.entries[0].traffic[0].delivered_pps = 45;
   EXPECT_EQ(get_state(), wire::LIMIT_STATE_LIMITED);
   lease.status->set_dropped_packet_count(0);
   EXPECT_EQ(get_state(), wire::LIMIT_STATE_INEFFECTIVE);
   lease.pause.time = now_ - 1s;  // The flood has just resumed.
   EXPECT_EQ(get_state(), wire::LIMIT_STATE_LIMITED);
+}
+
+TEST_F(LimitStatesTest, RuleThatDropsOnlyAPartOfItsFloodIsIneffective) {
+  add_traffic(kEdge, add_signature_group(123, 200), 9000, 200);
+  TrackedLease& lease = add_lease({kEdge, get_filter(0)}, 45);
+  lease.status->set_dropped_packet_count(1000);
+  lease.drop_time = now_ - 1s;
+  for (const auto state : {wire::LEASE_STATE_ACTIVE, wire::LEASE_STATE_ANNOUNCED}) {
+    lease.status->set_state(state);
+    stream_.found.entries[0].traffic[0].delivered_pps = 4500;
+    EXPECT_EQ(get_state(), wire::LIMIT_STATE_INEFFECTIVE) << state;
+    stream_.found.entries[0].traffic[0].delivered_pps = 45;
+    EXPECT_EQ(get_state(), wire::LIMIT_STATE_LIMITED) << state;
+  }
 }
 
 TEST_F(LimitStatesTest, OrderAboveTheFloodsRateDoesNotLimitIt) {
