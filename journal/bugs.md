@@ -67,6 +67,8 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## The detector, ceilings and profiles
 
+- [The new addresses of a wider prefix were not learned during an incident](bug-wider-prefix-stays-unlearned.md)
+- [The backup omitted the sampled links' ceilings and profiles](bug-backup-omits-flow-rates.md)
 - [A busy link raised every host's ceiling](bug-busy-link-inflates-ceilings.md)
 - [An evicted host counted as silent, and got no signature](bug-evicted-host-is-silent.md)
 - [A flood on one IPv6 /64 got a rule for its whole /48](bug-ipv6-network-flood-alerts-site.md)
@@ -294,6 +296,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Aggregates
 
+- [A second flood on the same hosts got no aggregate](bug-second-flood-gets-no-aggregate.md)
 - [An aggregate closed its hosts' incidents early](bug-aggregate-closes-its-hosts.md)
 - [An aggregate dropped its alerts' ports](bug-aggregate-drops-ports.md)
 - [An aggregate left a gap in a full rule table](bug-aggregate-gap-in-full-table.md)

@@ -174,9 +174,13 @@ Result<> AlertHandler::write_alert(PendingAlert& pending) {
     return make_closed_error(pending.id);
   }
   pending.is_new = covering == nullptr && catalog_.find_primary(pending.id)->id == pending.id;
+  const std::string target_id = catalog_.find_target(pending.id)->id;
+  IncidentReplica& replica = context_.supervisor.get_replica(target_id);
+  const bool is_new_flood =
+      covering != nullptr && replica.get_alert_time() < loop_.now() - kAlertValidity;
   // The members reject its orders if they know of a close while it waited.
-  context_.supervisor.get_replica(catalog_.find_target(pending.id)->id)
-      .record_alert(std::max<Duration>(get_alert_age(loop_, alert) - kMaxClockSkew, 0s));
+  replica.record_alert(std::max<Duration>(get_alert_age(loop_, alert) - kMaxClockSkew, 0s));
+  if (is_new_flood) lifecycle_.aggregate_flooded_target(target_id);
   return {};
 }
 

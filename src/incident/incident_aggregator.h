@@ -31,7 +31,7 @@ class IncidentAggregator {
         catalog_(catalog),
         supervisor_(supervisor) {}
 
-  // Returns the filter of an aggregate that should cover `incident`, which has just been opened.
+  // Returns the filter of an aggregate that should cover `incident`, whose flood has just begun.
   std::optional<TrafficFilter> find_dense_aggregate(const IncidentRecord& incident) const;
   // Returns the aggregates that make room at a member that refused a rule of an incident
   // that this replica drives.

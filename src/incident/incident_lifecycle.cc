@@ -100,6 +100,12 @@ void IncidentLifecycle::start_driving(const std::string& id) {
   offer_samples(target, recent_flow_samples_.get_samples());
 }
 
+void IncidentLifecycle::aggregate_flooded_target(const std::string& id) {
+  const IncidentRecord& target = *catalog_.find_target(id);
+  if (target.is_aggregate || target.leaves_aggregates) return;
+  if (const auto filter = aggregator_.find_dense_aggregate(target)) open_aggregate({*filter});
+}
+
 void IncidentLifecycle::open_aggregate(const Aggregate& aggregate) {
   const TrafficFilter& filter = aggregate.filter;
   wire::IncidentEvent::Opened opened =

@@ -28,6 +28,9 @@ class IncidentLifecycle {
   bool reserve_incident_slot();
   // Opens and drives the record `id` for `alert`. False if that identifier is closed.
   bool open_incident(const std::string& id, const Alert& alert, Version version);
+  // Call when an alert shows a new flood of the open target `id`. The aggregate of an earlier flood
+  // has ended with it.
+  void aggregate_flooded_target(const std::string& id);
   // False until the first attempt to log the opening of `id` has ended.
   bool is_opening_logged(const std::string& id) const { return !unlogged_ids_.contains(id); }
   // Closes `primary`, its merged records and their targets, and withdraws the limits. Without

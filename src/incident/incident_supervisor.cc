@@ -16,9 +16,6 @@ constexpr Duration kUnknownIncidentTimeout = 30s;
 constexpr size_t kMaxReplicaCount = 16384;
 // A new alert is acted on even during the replica's first catch-up.
 constexpr Duration kNewIncidentAge = 3s;
-// An alert shows a flood for this long. One host of a flooded prefix may receive too few packets
-// for its own driver to find a flood.
-constexpr Duration kAlertValidity = 10s;
 // Time for the events that a partition held back to arrive and be stored.
 constexpr Duration kReplicaSettleTime = 2s;
 // Longer than the interval between the rounds that show a flood without a limit.

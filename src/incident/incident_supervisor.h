@@ -17,6 +17,10 @@
 
 namespace bifrost {
 
+// An alert shows a flood for this long. One host of a flooded prefix may receive too few packets
+// for its own driver to find a flood.
+inline constexpr Duration kAlertValidity = 10s;
+
 class IncidentSupervisor {
  public:
   // `on_findings` runs when the findings of a local driver or of a closed incident have changed.

@@ -267,23 +267,20 @@ VectorRates CeilingTable::Entry::get_ceilings() const {
 }
 
 void CeilingTable::finish_learning_period(TimePoint end) {
-  std::vector<AddressRange> remaining_ranges;
   const RangeSet interrupted = unlearned_.intersect(interrupted_);
-  std::ranges::copy(interrupted.get_ranges(), std::back_inserter(remaining_ranges));
-  // A part of a protected prefix also waits for that prefix, whose ceiling is learned with it.
-  for (const AddressRange& range : unlearned_.get_ranges()) {
-    for (const uint32_t index : prefixes_->find_prefixes(range.first)) {
-      const AddressRange& prefix = prefixes_->get_ranges()[index];
-      if (!range.contains(prefix) && interrupted_.overlaps(prefix)) {
-        remaining_ranges.push_back(range);
-      }
-    }
-  }
   full_learning_end_ = end + kFullLearningTime - learning_time_;
   last_learned_ = unlearned_;
-  unlearned_ = RangeSet(std::move(remaining_ranges));
+  unlearned_ = interrupted;
   // These may hold the seconds that led up to the watch.
   std::erase_if(entries_, [&](const auto& entry) { return interrupted.overlaps(entry.first); });
+  // A prefix with a watched part was not measured as a whole, so it takes the sum of its parts.
+  for (const AddressRange& prefix : prefixes_->get_ranges()) {
+    if (get_level(prefix) == kProtectedPrefix && last_learned_.overlaps(prefix) &&
+        interrupted_.overlaps(prefix) && !unlearned_.overlaps(prefix)) {
+      const VectorRates ceilings = sum_ceilings(prefix);
+      raise_rates(entries_[prefix].bases, ceilings);
+    }
+  }
   interrupted_ = {};
   learning_time_ = {};
   ++version_;

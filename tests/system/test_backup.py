@@ -30,9 +30,16 @@ def read_manual_scripts():
 
 def test_backup_of_a_symbolic_link_includes_the_archive(tmp_path):
     volume = tmp_path / "volume"
-    (volume / "events.archive").mkdir(parents=True)
-    names = ["events.sqlite", "events.archive/segment", "member_joins.toml"]
+    names = [
+        "events.sqlite",
+        "events.archive/segment",
+        "member_joins.toml",
+        "audited_settings.json",
+        "flow_rates/ceilings",
+        "revocations/ca.pem",
+    ]
     for name in names:
+        (volume / name).parent.mkdir(parents=True, exist_ok=True)
         (volume / name).touch()
     (tmp_path / "manager").symlink_to(volume)
     variables = {"DATA_DIRECTORY": str(tmp_path / "manager"), "BACKUP": str(tmp_path / "backup")}

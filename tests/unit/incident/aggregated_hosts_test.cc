@@ -88,6 +88,22 @@ TEST_F(AggregatedHostsTest, AggregateStaysWhileOneHostHasMostOfItsFlood) {
   expect_aggregate_beside_host_rule();
 }
 
+TEST_F(AggregatedHostsTest, RepeatedAlertsOfASecondFloodOpenTheAggregateAgain) {
+  start_alliance();
+  Flow& flood = add_flow(kFromC, 0, format_address(0));
+  flood.host_count = 16;
+  for (int index = 0; index < 2; ++index) {
+    flood.pps = 480;
+    run_for(3s);
+    submit_host_alerts(0, 16, wire::VECTOR_TCP_SYN);
+    run_for(10s);
+    ASSERT_TRUE(has_rule_for("198.18.0.0/28")) << "flood " << index;
+    flood.pps = 0;
+    run_for(150s);
+    ASSERT_TRUE(get_rules().empty());
+  }
+}
+
 TEST_F(AggregatedHostsTest, HostRuleForOtherVectorDoesNotRetireAggregate) {
   start_aggregated_flood(wire::VECTOR_ANY);
   add_reflection(3000, 0);

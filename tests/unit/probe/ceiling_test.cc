@@ -411,6 +411,17 @@ TEST_F(CeilingTableTest, OverlappingPrefixKeepsTheLearnedCeilings) {
   EXPECT_EQ(get_ceiling(1 << 24), 1020);
 }
 
+TEST_F(CeilingTableTest, WiderPrefixIsLearnedWhileAnEarlierHostIsWatched) {
+  set_prefixes({"10.0.0.0/24"});
+  add_seconds({{1, 90}}, 10);
+  table_.set_watched_filters(std::vector{TrafficFilter{*parse_prefix("10.0.0.1/32")}});
+  set_prefixes({"10.0.0.0/22"});
+  add_seconds({{1, 9000}, {513, 500}}, 10);
+  EXPECT_EQ(get_ceiling(1), 200);
+  EXPECT_EQ(get_ceiling(513), 1020);
+  EXPECT_NEAR(get_ceiling(0, 22), 1200, 20);
+}
+
 TEST_F(CeilingTableTest, FloodOnManyHostsEvictsNoLearnedCeiling) {
   const CounterWatcher evictions("probe_evicted_ceilings_total");
   add_seconds({{1, 90}}, 5);
