@@ -250,6 +250,20 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 - [In a full table, a later signature takes the rule of a running flood](bug-signature-takes-rule-of-running-flood.md)
 - [A transfer that ignores loss kept an ended flood's rule](bug-transfer-that-ignores-loss-keeps-rule.md)
 
+## Rules on a reflection's requests
+
+- [A rule on forged requests dropped a second site's queries by default](bug-undeclared-site-loses-queries.md)
+- [A second upstream was limited and listed as a spoofer](bug-second-upstream-named-as-spoofer.md)
+- [A lift did not end an ordered rule on the requests](bug-lift-ignores-request-order.md)
+- [Signs of real queries did not hold for 10 minutes](bug-signs-of-real-queries-forgotten.md)
+- [Closes and aggregates ignored the leases on a reflection's requests](bug-request-leases-lack-life-cycle.md)
+- [An aggregate for a full member withdrew its hosts' rules on the requests](bug-aggregate-withdraws-request-rules.md)
+- [A prefix alert cut a pinned rate on the requests](bug-prefix-alert-undercuts-request-rate.md)
+- [A gap ended the rule on requests from an unprobed link](bug-gap-ends-outbound-request-rule.md)
+- [A rule on the requests outlasted them](bug-request-rule-lingers.md)
+- [An NTP client got no rule on the requests until its next poll](bug-ntp-client-delays-request-rule.md)
+- [A restarted driver searched for a reflection's requests 10 s late](bug-restart-delays-request-search.md)
+
 ## Data planes
 
 - [One rule with port ranges reset FRR's session and ended all others](bug-port-ranges-reset-frr.md)

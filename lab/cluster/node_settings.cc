@@ -10,6 +10,18 @@
 namespace bifrost::lab {
 namespace {
 
+bool is_single_homed_victim(const Scenario& scenario, Asn asn, const Prefix& prefix) {
+  const auto is_owned = [&](const Prefix& source) { return prefix.contains(source); };
+  const auto is_remote = [&](const PathSpec& path) { return path.hops.front().asn != asn; };
+  bool is_victim = false;
+  for (const FlowSpec& flow : scenario.flows) {
+    if (!flow.reflection || std::ranges::none_of(flow.source_prefixes, is_owned)) continue;
+    if (!flow.is_attack && std::ranges::any_of(flow.paths, is_remote)) return false;
+    is_victim |= flow.is_attack;
+  }
+  return is_victim;
+}
+
 bool has_shared_prefix(const Scenario& scenario) {
   std::set<std::pair<Prefix, Asn>> claims;
   for (const NetworkSpec& network : scenario.networks) {
@@ -80,7 +92,7 @@ void add_manager_settings(const Scenario& scenario, const NetworkLayout& network
   }
   // The gate is the default, and commit 3ceab89 rejects the setting.
   if (!scenario.is_gated) config["verdict_policy"] = "strict";
-  config["prefixes"] = scenario.get_network(network.asn).prefix_settings;
+  config["prefixes"] = list_prefix_settings(scenario, scenario.get_network(network.asn));
   config["policy"]["min_rate_pps"] = scenario.get_min_rate_pps();
   // The lab's members trust each other. Commit 3ceab89 rejects this setting too.
   if (has_shared_prefix(scenario)) config["policy"]["shared_prefix_mode"] = "automatic";
@@ -189,6 +201,27 @@ std::string format_node_config(const Scenario& scenario, const NetworkLayout& ne
       break;
   }
   return format_toml_document(config);
+}
+
+Json list_prefix_settings(const Scenario& scenario, const NetworkSpec& network) {
+  Json entries = network.prefix_settings;
+  const auto get_prefix = [](const Json& entry) { return parse_prefix(entry.value("prefix", "")); };
+  for (const Prefix& prefix : network.prefixes) {
+    const auto is_declared = [&](const Json& entry) {
+      return entry.contains("multihomed") && get_prefix(entry) &&
+             get_prefix(entry)->contains(prefix);
+    };
+    if (std::any_of(entries.begin(), entries.end(), is_declared) ||
+        !is_single_homed_victim(scenario, network.asn, prefix)) {
+      continue;
+    }
+    const auto known = std::find_if(entries.begin(), entries.end(),
+                                    [&](const Json& entry) { return get_prefix(entry) == prefix; });
+    Json& entry = known != entries.end() ? *known : entries.emplace_back();
+    entry["prefix"] = to_string(prefix);
+    entry["multihomed"] = false;
+  }
+  return entries;
 }
 
 }  // namespace bifrost::lab

@@ -19,4 +19,9 @@ std::string format_toml_document(const Json& root);
 std::string format_node_config(const Scenario& scenario, const NetworkLayout& network,
                                const NodeLayout& node, const ProbeSizing& sizing);
 
+// Returns the network's [[prefixes]] entries. The prefix of a reflection's victim gets
+// `multihomed = false` if the scenario has no such setting for it, and no real query from it enters
+// at another network.
+Json list_prefix_settings(const Scenario& scenario, const NetworkSpec& network);
+
 }  // namespace bifrost::lab

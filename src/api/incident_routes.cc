@@ -134,8 +134,10 @@ Result<> check_override_target(const IncidentView& incident, const LinkOverride&
   };
   const auto is_target_entry = [&](const auto& entry) { return is_target(entry.asn(), entry); };
   const wire::IncidentFindings& findings = incident.findings;
+  const bool applies_to_requests =
+      choice.selects_requests() || choice.mode() == LinkOverride::MODE_LIFTED;
   for (const wire::Reflection& reflection : findings.reflections()) {
-    if (choice.selects_requests() && std::ranges::any_of(reflection.entries(), is_target_entry))
+    if (applies_to_requests && std::ranges::any_of(reflection.entries(), is_target_entry))
       return {};
   }
   for (const auto* entries : {&findings.ingress(), &findings.reentries(), &findings.boundaries(),

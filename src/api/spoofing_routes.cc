@@ -133,10 +133,10 @@ Result<> trace_source(Manager& manager, const ApiCall& call) {
     return make_error(ErrorCode::kForbidden, "the roster does not let {} trace packets from {}",
                       environment.local_asn, source);
   }
-  const wire::RequestRisk risk =
-      find_exit_risk(environment, source,
-                     resolve_prefix_settings(manager.get_incidents().get_prefix_settings(), source)
-                         .is_multihomed.value_or(false));
+  const std::optional<bool> is_multihomed =
+      resolve_prefix_settings(manager.get_incidents().get_prefix_settings(), source).is_multihomed;
+  const wire::RequestRisk risk = add_undeclared_site_risk(
+      find_exit_risk(environment, source, is_multihomed == true), is_multihomed);
   run_source_trace(
       environment, filter, [=, &manager, reply = call.reply](const SourceTrace& trace) {
         Json json = convert_source_trace(trace);

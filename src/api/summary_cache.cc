@@ -1,5 +1,7 @@
 #include "api/summary_cache.h"
 
+#include "incident/findings/lease_lists.h"
+
 namespace bifrost {
 namespace {
 
@@ -12,7 +14,8 @@ bool has_final_limits(const VisibleIncident& incident) {
     return lease.status().expires_in_ms() > 0;
   };
   return !incident.view.is_open() &&
-         std::ranges::none_of(incident.view.findings.limits(), is_lease_held) &&
+         std::ranges::none_of(list_all_leases(incident.view.findings),
+                              [&](const auto* lease) { return is_lease_held(*lease); }) &&
          std::ranges::none_of(incident.shared_limits, is_lease_held);
 }
 

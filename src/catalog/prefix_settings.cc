@@ -27,7 +27,7 @@ void widen_prefixes(std::vector<Prefix>& prefixes, size_t max_count) {
 // Returns the longest entry that contains `destination` and has `setting`, or null.
 template <typename T>
 const PrefixSettings* find_entry(std::span<const PrefixSettings> entries, const Prefix& destination,
-                                 std::optional<T> PrefixSettings::* setting) {
+                                 std::optional<T> PrefixSettings::*setting) {
   const PrefixSettings* longest = nullptr;
   for (const PrefixSettings& entry : entries) {
     if (entry.*setting && entry.prefix.contains(destination) &&
@@ -40,7 +40,7 @@ const PrefixSettings* find_entry(std::span<const PrefixSettings> entries, const 
 
 template <typename T>
 std::optional<T> find_setting(std::span<const PrefixSettings> entries, const Prefix& destination,
-                              std::optional<T> PrefixSettings::* setting) {
+                              std::optional<T> PrefixSettings::*setting) {
   const PrefixSettings* entry = find_entry(entries, destination, setting);
   return entry == nullptr ? std::nullopt : entry->*setting;
 }
@@ -104,6 +104,15 @@ bool has_uniform_scrubber(std::span<const PrefixSettings> entries, const Prefix&
   const auto scrubber = find_setting(entries, destination, &PrefixSettings::scrubber);
   return std::ranges::all_of(entries, [&](const PrefixSettings& entry) {
     return !destination.contains(entry.prefix) || !entry.scrubber || entry.scrubber == scrubber;
+  });
+}
+
+bool has_uniform_multihoming(std::span<const PrefixSettings> entries, const Prefix& destination) {
+  const bool is_multihomed =
+      find_setting(entries, destination, &PrefixSettings::is_multihomed).value_or(true);
+  return std::ranges::all_of(entries, [&](const PrefixSettings& entry) {
+    return !destination.contains(entry.prefix) ||
+           entry.is_multihomed.value_or(is_multihomed) == is_multihomed;
   });
 }
 

@@ -64,6 +64,9 @@ bool has_uniform_mode(std::span<const PrefixSettings> entries, const Prefix& des
 // Likewise for the scrubber.
 bool has_uniform_scrubber(std::span<const PrefixSettings> entries, const Prefix& destination);
 
+// Likewise for `is_multihomed`, where an unset value equals true.
+bool has_uniform_multihoming(std::span<const PrefixSettings> entries, const Prefix& destination);
+
 // False if a longer entry inside `destination` has a capacity or its own verdict policy.
 bool has_uniform_budget(std::span<const PrefixSettings> entries, const Prefix& destination);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "catalog/target_overrides.h"
+
 namespace bifrost {
 namespace {
 
@@ -21,12 +23,7 @@ class WriteBuilder {
       add_alert(change_.repeated_alert().alert(), change_.repeated_alert().successor_id());
     if (change_.has_closed()) add_close();
     if (change_.has_tolerated_pps() || change_.clears_tolerated_rate()) add_rate();
-    if (change_.has_link_override()) {
-      wire::TargetRegister value;
-      *value.mutable_link_override() = change_.link_override();
-      value.set_actor(event_.actor());
-      add_target_write(get_scope(), std::move(value));
-    }
+    if (change_.has_link_override()) add_override();
     if (change_.covers_all_vectors()) flag.set_covers_all_vectors(true);
     if (change_.is_refused()) flag.set_is_refused(true);
     if (change_.leaves_aggregates()) flag.set_leaves_aggregates(true);
@@ -98,6 +95,22 @@ class WriteBuilder {
       }
     }
     add_target_write(target, std::move(value));
+  }
+
+  void add_override() {
+    wire::TargetRegister value;
+    LinkOverride& choice = *value.mutable_link_override() = change_.link_override();
+    value.set_actor(event_.actor());
+    add_target_write(get_scope(), value);
+    // Otherwise the order would apply again once another choice has overwritten the lift.
+    choice.set_selects_requests(true);
+    choice.set_mode(LinkOverride::MODE_AUTOMATIC);
+    RegisterWrite reset = encode_target_register(get_scope(), std::move(value));
+    const TargetEntry* order = catalog_.get_target_table().find_entry(reset.key);
+    if (order != nullptr && order->version < version_ &&
+        lifts_request_order(change_.link_override(), order->value.link_override())) {
+      writes_.push_back(std::move(reset));
+    }
   }
 
   void add_rate() {

@@ -15,8 +15,10 @@ auto get_link_key(const LinkOverride& choice) {
 
 bool replaces_override(const TargetEntry& later, const TargetEntry& earlier,
                        const TrafficFilter& filter) {
-  if (get_link_key(later.value.link_override()) != get_link_key(earlier.value.link_override()))
+  if (get_link_key(later.value.link_override()) != get_link_key(earlier.value.link_override()) &&
+      !lifts_request_order(later.value.link_override(), earlier.value.link_override())) {
     return false;
+  }
   const TrafficFilter& scope = later.target.filter;
   TrafficFilter earlier_scope = earlier.target.filter;
   // A choice for all vectors cannot exclude one, so a later reset for one vector ends it.
@@ -62,10 +64,19 @@ LinkOverride get_scoped_choice(const TargetEntry& setting) {
 
 }  // namespace
 
+bool lifts_request_order(const LinkOverride& later, const LinkOverride& earlier) {
+  return later.mode() == LinkOverride::MODE_LIFTED && !later.selects_requests() &&
+         (earlier.mode() == LinkOverride::MODE_ORDERED ||
+          earlier.mode() == LinkOverride::MODE_PINNED) &&
+         get_link_key(earlier) == std::tuple(later.asn(), later.link(), later.direction(), true);
+}
+
 TargetTable::Entries list_effective_overrides(const TrafficFilter& filter,
                                               TargetTable::Entries settings) {
   std::ranges::sort(settings, {}, [](const TargetEntry* setting) {
-    return std::tuple(get_link_key(setting->value.link_override()), setting->version, setting->key);
+    const LinkOverride& choice = setting->value.link_override();
+    return std::tuple(choice.asn(), choice.link(), choice.direction(), setting->version,
+                      setting->key);
   });
   TargetTable::Entries effective;
   for (const TargetEntry* setting : settings) {

@@ -26,4 +26,7 @@ std::vector<LinkOverride> list_displayed_overrides(const TrafficFilter& filter,
 std::vector<LinkOverride> resolve_link_overrides(const TrafficFilter& filter,
                                                  const TargetTable::Entries& settings);
 
+// True if `later` lifts both legs of a link, and `earlier` orders or pins its requests.
+bool lifts_request_order(const LinkOverride& later, const LinkOverride& earlier);
+
 }  // namespace bifrost

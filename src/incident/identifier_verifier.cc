@@ -2,6 +2,7 @@
 
 #include "common/fault_counter.h"
 #include "common/protocol_limits.h"
+#include "incident/findings/lease_lists.h"
 
 namespace bifrost {
 namespace {
@@ -42,10 +43,10 @@ std::vector<const IncidentRecord*> IdentifierVerifier::find_open_incidents(
     for (const IncidentRecord* target : catalog_.get_targets(*primary)) {
       const IncidentReplica* replica = find_driving_replica(*target);
       if (replica == nullptr || !replica->has_completed_round()) return true;
-      for (const wire::IncidentFindings::Lease& limit : replica->get_reported_findings().limits()) {
-        const wire::LeaseState state = limit.status().state();
-        has_lease |= limit.status().expires_in_ms() > 0 &&
-                     catalog_.find_primary(limit.status().incident_id()) == primary;
+      for (const auto* limit : list_all_leases(replica->get_reported_findings())) {
+        const wire::LeaseState state = limit->status().state();
+        has_lease |= limit->status().expires_in_ms() > 0 &&
+                     catalog_.find_primary(limit->status().incident_id()) == primary;
         has_unconfirmed_order |=
             state == wire::LEASE_STATE_PENDING || state == wire::LEASE_STATE_WITHDRAWN;
       }
@@ -74,8 +75,8 @@ bool IdentifierVerifier::is_closed_at_members(const IncidentRecord& record) {
       is_current && (replica->has_unshared_opening() || record.is_refused);
   bool is_closed = false;
   bool has_lease = false;
-  for (const wire::IncidentFindings::Lease& limit : replica->get_reported_findings().limits()) {
-    const wire::LeaseStatus& status = limit.status();
+  for (const auto* limit : list_all_leases(replica->get_reported_findings())) {
+    const wire::LeaseStatus& status = limit->status();
     if (status.incident_id() != record.id) continue;
     if (status.expires_in_ms() > 0) {
       has_lease = true;

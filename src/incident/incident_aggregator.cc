@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "incident/findings/lease_lists.h"
 #include "packet/filter_algebra.h"
 
 namespace bifrost {
@@ -261,11 +262,11 @@ std::vector<wire::IncidentEvent> IncidentAggregator::find_retirements() const {
     const IncidentReplica* replica = target ? supervisor_.find_replica(target->id) : nullptr;
     if (replica == nullptr || replica->get_driver() == nullptr) continue;
     const Prefix& prefix = aggregate->filter.destination;
-    const auto& leases = replica->get_reported_findings().limits();
+    const auto leases = list_all_leases(replica->get_reported_findings());
     // Only these refusals may spare a longer prefix.
-    const auto is_refusal = [](const wire::IncidentFindings::Lease& lease) {
-      return lease.status().is_partly_revoked() ||
-             lease.status().cause() == wire::CAUSE_DESTINATION_REFUSED;
+    const auto is_refusal = [](const wire::IncidentFindings::Lease* lease) {
+      return lease->status().is_partly_revoked() ||
+             lease->status().cause() == wire::CAUSE_DESTINATION_REFUSED;
     };
     // The smaller aggregates take over, unless they are refused in turn.
     const auto refusal = target->filter.destination == prefix
@@ -274,7 +275,7 @@ std::vector<wire::IncidentEvent> IncidentAggregator::find_retirements() const {
     if (refusal == leases.end() && is_allowed(prefix) && !is_obsolete(*target, *replica)) continue;
     wire::IncidentEvent& event = events.emplace_back();
     event.set_incident_id(aggregate->id);
-    event.mutable_retired()->set_refusing_asn(refusal == leases.end() ? 0 : refusal->asn());
+    event.mutable_retired()->set_refusing_asn(refusal == leases.end() ? 0 : (*refusal)->asn());
   }
   return events;
 }
@@ -324,6 +325,7 @@ bool IncidentAggregator::is_allowed(const Prefix& prefix) const {
          has_uniform_mode(supervisor_.get_prefix_settings(), prefix) &&
          has_uniform_scrubber(supervisor_.get_prefix_settings(), prefix) &&
          has_uniform_budget(supervisor_.get_prefix_settings(), prefix) &&
+         has_uniform_multihoming(supervisor_.get_prefix_settings(), prefix) &&
          !catalog_.has_override_within(prefix);
 }
 

@@ -319,7 +319,6 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
     }
     sort_and_deduplicate(prefixes);
   }
-  if (&stream != &streams_.history) reflections_.record_samples(samples, profile_.normal);
   const EarlierFlood earlier_flood =
       enclosing_rules_.may_hide_signature()
           ? EarlierFlood::kMayLast
@@ -327,6 +326,8 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
                                           loop_.now());
   std::vector<TrafficGroup> previous_groups = stream.groups;
   bool is_useful = stream.update_groups(samples, filter, profile_.normal, limited, earlier_flood);
+  reflections_.record_samples(samples, stream.groups, profile_.normal,
+                              &stream == &streams_.history);
   if (&stream == &streams_.history)
     is_useful |= stream.adopt_surplus(samples, streams_.own, earlier_flood != EarlierFlood::kNone);
   // An idle link reports its count only for samples of a time at which it had traffic.

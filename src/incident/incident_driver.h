@@ -45,8 +45,13 @@ class IncidentDriver {
   void inherit_leases(const wire::IncidentFindings& findings, TimePoint report_time);
   void inherit_nonces(const MemberNonces& nonces, TimePoint arrival_time) {
     lease_controller_.inherit_nonces(nonces, arrival_time);
+    reflections_.inherit_nonces(nonces, arrival_time);
   }
-  MemberNonces list_nonces() const { return lease_controller_.list_nonces(); }
+  MemberNonces list_nonces() const {
+    MemberNonces nonces = reflections_.list_nonces();
+    nonces.MergeFrom(lease_controller_.list_nonces());
+    return nonces;
+  }
   void inherit_profile(NormalTraffic normal) { profile_.normal = std::move(normal); }
   // An earlier driver has seen the victim's answers, perhaps at a probe that is unreachable now.
   void inherit_answer_visibility() { had_visible_answers_ = true; }

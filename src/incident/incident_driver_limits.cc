@@ -9,7 +9,6 @@
 #include "incident/planning/gate_load.h"
 #include "incident/planning/limit_overlaps.h"
 #include "incident/planning/observations.h"
-#include "trace/member_outcome.h"
 
 namespace bifrost {
 namespace {
@@ -143,13 +142,7 @@ void IncidentDriver::record_reports(const RoundOutcome& outcome) {
     // A member that a survey has excluded sends an empty one.
     if (report.ByteSizeLong() > 0) lease_controller_.record_report(asn, report, outcome.query_time);
   }
-  for (const UnreachedMember& member : outcome.unreached) {
-    if (member.failure && member.failure->reason == wire::FAILURE_REASON_REFUSED) {
-      lease_controller_.record_query_refusal(member.asn);
-    }
-    if (member.failure && shows_overload(*member.failure))
-      lease_controller_.record_overload(member.asn);
-  }
+  lease_controller_.record_failures(outcome.unreached);
   counts_.record_outcome(outcome);
   subscriptions_.record_outcome(outcome);
   flow_record_.record_outcome(outcome, make_count_finder(), victim_.offered_pps);

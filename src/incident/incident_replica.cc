@@ -4,6 +4,7 @@
 
 #include "common/fault_counter.h"
 #include "incident/findings/driver_report.h"
+#include "incident/findings/lease_lists.h"
 #include "incident/findings/merged_findings.h"
 #include "trace/surveying_requester.h"
 
@@ -260,7 +261,7 @@ void IncidentReplica::handle_report(const std::string& sender, wire::DriverRepor
     spdlog::info("incident {}: replica {} continues as the driver", id_, sender);
     if (has_replaced_slow_driver_) replicas_.record_failed_takeover(loop_.now());
     // After a partition, the sender may have had no report of this driver's leases.
-    if (!report_.is_impaired() && !report_.findings().limits().empty()) send_report();
+    if (!report_.is_impaired() && !list_all_leases(report_.findings()).empty()) send_report();
     stop_driving();
   }
   if (report.is_impaired() && sender != driver_name_ && has_healthy_remote_driver()) return;
@@ -392,8 +393,8 @@ void IncidentReplica::record_activity() {
   if (may_have_flood(report_.findings(), peak_pps_)) flood_time_ = now;
   activity_time_ =
       has_pending_or_held_limit(report_.findings()) ? now : std::max(activity_time_, flood_time_);
-  for (const wire::IncidentFindings::Lease& limit : report_.findings().limits()) {
-    if (limit.status().expires_in_ms() > 0) lease_time_ = now;
+  for (const auto* limit : list_all_leases(report_.findings())) {
+    if (limit->status().expires_in_ms() > 0) lease_time_ = now;
   }
 }
 
@@ -446,9 +447,9 @@ void IncidentReplica::mark_limits_withdrawn(const std::string& incident_id, Asn 
     if (listed != leases.end()) return listed->state() != wire::LEASE_STATE_REFUSED;
     return std::ranges::count(leases, wire::LEASE_STATE_REFUSED, &wire::LeaseStatus::state) == 0;
   };
-  for (wire::IncidentFindings::Lease& lease : *report_.mutable_findings()->mutable_limits()) {
-    wire::LeaseStatus& status = *lease.mutable_status();
-    if (lease.asn() == asn.value && has_ended(status.lease_id()) &&
+  for (auto* lease : list_mutable_leases(*report_.mutable_findings())) {
+    wire::LeaseStatus& status = *lease->mutable_status();
+    if (lease->asn() == asn.value && has_ended(status.lease_id()) &&
         (status.incident_id() == incident_id || status.incident_id().empty())) {
       mark_withdrawn(status);
     }
@@ -479,15 +480,15 @@ void IncidentReplica::show_unconfirmed_limits(wire::IncidentFindings& findings) 
   wire::IncidentFindings reported = report_.findings();
   age_findings(reported, loop_.now() - report_time_);
   std::map<std::pair<uint32_t, std::string>, const wire::LeaseStatus*> statuses;
-  for (const wire::IncidentFindings::Lease& limit : reported.limits()) {
-    if (limit.status().expires_in_ms() == 0) continue;
-    statuses[{limit.asn(), limit.status().lease_id()}] = &limit.status();
+  for (const auto* limit : list_all_leases(reported)) {
+    if (limit->status().expires_in_ms() == 0) continue;
+    statuses[{limit->asn(), limit->status().lease_id()}] = &limit->status();
   }
-  for (wire::IncidentFindings::Lease& limit : *findings.mutable_limits()) {
-    const auto held = statuses.find({limit.asn(), limit.status().lease_id()});
+  for (auto* limit : list_mutable_leases(findings)) {
+    const auto held = statuses.find({limit->asn(), limit->status().lease_id()});
     if (held == statuses.end()) continue;
-    limit.mutable_status()->set_state(held->second->state());
-    limit.mutable_status()->set_expires_in_ms(held->second->expires_in_ms());
+    limit->mutable_status()->set_state(held->second->state());
+    limit->mutable_status()->set_expires_in_ms(held->second->expires_in_ms());
   }
 }
 

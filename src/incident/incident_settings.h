@@ -71,7 +71,7 @@ struct IncidentSettings {
   wire::RequesterMode mode = wire::REQUESTER_MODE_AUTOMATIC;
   wire::VerdictPolicy verdict_policy = wire::VERDICT_POLICY_STRICT;
   std::optional<ScrubberSettings> scrubber;
-  bool is_multihomed = false;
+  std::optional<bool> is_multihomed;
   // What the other targets would send to the same scrubber without their limits.
   PacketRate other_scrubbed_rate;
   BitRate other_scrubbed_line_rate;

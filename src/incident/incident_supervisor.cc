@@ -4,6 +4,7 @@
 
 #include "common/protocol_limits.h"
 #include "incident/findings/driver_report.h"
+#include "incident/findings/lease_lists.h"
 #include "incident/findings/merged_findings.h"
 #include "incident/findings/stored_findings.h"
 #include "lease/lease.h"
@@ -216,17 +217,17 @@ void IncidentSupervisor::withdraw_limits(const IncidentRecord& closed_record,
     if (!replicas_.contains(closed_id)) return;
     IncidentReplica& closed = get_replica(closed_id);
     closed.stop_driving();
-    for (const auto& lease : closed.get_reported_findings().limits()) {
-      const std::string& lease_incident_id = lease.status().incident_id();
+    for (const auto* lease : list_all_leases(closed.get_reported_findings())) {
+      const std::string& lease_incident_id = lease->status().incident_id();
       const IncidentRecord* record = catalog_.find_record(lease_incident_id);
       if (record != nullptr && record->closure) {
-        holders.try_emplace({Asn{lease.asn()}, lease_incident_id});
+        holders.try_emplace({Asn{lease->asn()}, lease_incident_id});
       }
       // An unknown id may be invented, or of a wider incident, so only its leases are withdrawn.
       // After a close that arrives late, they may be those of a newer incident.
       if (record == nullptr && operator_close_time && !lease_incident_id.empty() &&
-          !lease.status().lease_id().empty()) {
-        holders[{Asn{lease.asn()}, lease_incident_id}].push_back(lease.status().lease_id());
+          !lease->status().lease_id().empty()) {
+        holders[{Asn{lease->asn()}, lease_incident_id}].push_back(lease->status().lease_id());
       }
     }
   };

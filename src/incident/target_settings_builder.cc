@@ -194,7 +194,7 @@ IncidentSettings TargetSettingsBuilder::build_settings(const IncidentRecord& inc
           .mode = prefix.mode.value_or(wire::REQUESTER_MODE_AUTOMATIC),
           .verdict_policy = prefix.verdict_policy.value_or(verdict_policy_),
           .scrubber = std::move(prefix.scrubber),
-          .is_multihomed = prefix.is_multihomed.value_or(false),
+          .is_multihomed = prefix.is_multihomed,
           .other_scrubbed_rate = {scrubbed.pps},
           .other_scrubbed_line_rate = {scrubbed.line_bps},
           .members = std::move(members),

@@ -86,15 +86,15 @@ void OwnQueries::record_outcome(const RequestOutcome& outcome, Duration duration
 }
 
 bool OwnQueries::are_visible(TimePoint now) const {
-  if (normal_pps_ == 0) return true;
+  if (normal_ && normal_->pps == 0) return true;
   const double expected_count = get_normal_pps() * to_seconds(latest_duration_);
-  if (expected_count < kMinExpectedQueryCount) return query_time_ > now - kMaxQueryInterval;
+  if (expected_count < kMinExpectedQueryCount) {
+    // A client may poll only every few minutes.
+    return query_time_ > now - kMaxQueryInterval ||
+           (normal_ && normal_->proven_pps >= kMinVisibleFraction * normal_->pps);
+  }
   return double(latest_count_) >=
          std::min(kMinVisibleFraction * expected_count, kSufficientQueryCount);
-}
-
-bool OwnQueries::are_spared_by(const TrafficFilter& rule) const {
-  return queries_.size() >= kMinCheckedQueryCount && compute_matched_fraction(rule) == 0;
 }
 
 double OwnQueries::compute_matched_fraction(const TrafficFilter& rule) const {

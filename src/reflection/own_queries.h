@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "reflection/reflected_replies.h"
 #include "reflection/request_round.h"
 #include "reflection/sample_origins.h"
 
@@ -24,9 +25,9 @@ QueryCrossings find_query_crossings(const EvidenceWindow& window, const Directed
 
 class OwnQueries {
  public:
-  // Without a profile, the rate is unknown.
-  void set_normal_pps(std::optional<double> pps) { normal_pps_ = pps; }
-  double get_normal_pps() const { return normal_pps_.value_or(0); }
+  // Without a profile, they are unknown.
+  void set_normal_replies(std::optional<NormalReplies> replies) { normal_ = replies; }
+  double get_normal_pps() const { return normal_ ? normal_->pps : 0; }
 
   // `outcome` is of the latest round, whose samples span `duration`. Call again for an update.
   void record_outcome(const RequestOutcome& outcome, Duration duration);
@@ -35,8 +36,8 @@ class OwnQueries {
   bool is_complete() const { return is_complete_; }
   // The probes see about as many queries as the victim normally gets replies.
   bool are_visible(TimePoint now) const;
-  // True if enough queries are known, and `rule` matches none.
-  bool are_spared_by(const TrafficFilter& rule) const;
+  // True if so many queries are known that a rule which matches none spares 99% of them.
+  bool has_enough_samples() const { return queries_.size() >= kMinCheckedQueryCount; }
   // Returns the fraction of the known queries that `rule` matches.
   double compute_matched_fraction(const TrafficFilter& rule) const;
   // Of the latest round with a query, or TimePoint::min().
@@ -45,7 +46,7 @@ class OwnQueries {
   bool has_rewritten_query(const DigestInput& input) const;
 
  private:
-  std::optional<double> normal_pps_;
+  std::optional<NormalReplies> normal_;
   std::deque<DigestInput> queries_;  // The latest ones, oldest first.
   std::shared_ptr<const RoundResult> recorded_round_;
   bool is_complete_ = false;

@@ -22,6 +22,11 @@ constexpr auto kReflectedServices = std::to_array<ReflectedService>(
      {10074, "TP-240"},     {11211, "Memcached"}, {27015, "Steam"},     {32414, "Plex"},
      {37810, "DHDiscover"}, {47808, "BACnet"}});
 
+bool is_normal_reply(const ObservedPacket& packet, uint16_t port) {
+  return !packet.is_provisional && packet.input.get_protocol() == kProtocolUdp &&
+         packet.input.get_source_port() == port;
+}
+
 }  // namespace
 
 std::string_view get_service_name(uint16_t port) {
@@ -46,16 +51,45 @@ std::map<uint16_t, ReflectedReplies> find_reflected_replies(const WeightedSample
   return replies;
 }
 
-std::optional<double> find_normal_reply_pps(const NormalTraffic& normal, uint16_t port) {
-  if (normal.packets.empty() && !normal.is_silent) return std::nullopt;
-  double pps = 0;
+std::vector<IpAddress> find_reflectors(const ReflectedReplies& replies, uint16_t port,
+                                       std::span<const TrafficGroup> groups,
+                                       const NormalTraffic& normal) {
+  const auto matches_signature = [&](const DigestInput& input) {
+    return std::ranges::any_of(groups, [&](const TrafficGroup& group) {
+      return group.is_signature && group.filter.matches(input);
+    });
+  };
+  const bool has_signature = std::ranges::any_of(replies.inputs, matches_signature) ||
+                             std::ranges::any_of(groups, [&](const TrafficGroup& group) {
+                               return group.is_signature && group.filter.source_port == port;
+                             });
+  // A profile has only the sources' networks, which reflectors may share with the victim's servers.
+  const auto get_server_key = [&](const DigestInput& input) {
+    return std::pair(get_source_network(input.get_source()),
+                     has_signature ? input.get_upper_layer_length() : 0);
+  };
+  std::set<std::pair<Prefix, int>> servers;
   for (const ObservedPacket& packet : normal.packets) {
-    if (!packet.is_provisional && packet.input.get_protocol() == kProtocolUdp &&
-        packet.input.get_source_port() == port) {
-      pps += packet.weight_pps;
-    }
+    if (is_normal_reply(packet, port)) servers.insert(get_server_key(packet.input));
   }
-  return std::max(pps, normal.unseen_pps);
+  std::vector<IpAddress> reflectors;
+  for (const DigestInput& input : replies.inputs) {
+    if (!servers.contains(get_server_key(input)) && (!has_signature || matches_signature(input)))
+      reflectors.push_back(input.get_source());
+  }
+  return reflectors;
+}
+
+std::optional<NormalReplies> find_normal_replies(const NormalTraffic& normal, uint16_t port) {
+  if (normal.packets.empty() && !normal.is_silent) return std::nullopt;
+  NormalReplies replies;
+  for (const ObservedPacket& packet : normal.packets) {
+    if (!is_normal_reply(packet, port)) continue;
+    replies.pps += packet.weight_pps;
+    if (packet.is_proven()) replies.proven_pps += packet.weight_pps;
+  }
+  replies.pps = std::max(replies.pps, normal.unseen_pps);
+  return replies;
 }
 
 void ReflectorSet::add_reflector(const IpAddress& address) {

@@ -13,6 +13,9 @@ namespace bifrost {
 // Returns the name of the UDP service that is known to amplify on `port`, or an empty string.
 std::string_view get_service_name(uint16_t port);
 
+// A client has only a few servers.
+inline constexpr size_t kMinReflectorCount = 8;
+
 // The unproven UDP samples from one port.
 struct ReflectedReplies {
   std::vector<DigestInput> inputs;
@@ -24,8 +27,20 @@ struct ReflectedReplies {
 std::map<uint16_t, ReflectedReplies> find_reflected_replies(const WeightedSamples& samples,
                                                             std::optional<uint16_t> alerted_port);
 
-// Returns the victim's normal rate of replies from `port`, or nullopt if it has no profile.
-std::optional<double> find_normal_reply_pps(const NormalTraffic& normal, uint16_t port);
+// Returns the sources of those `replies` from `port` that belong to a flood. The answers to queries
+// that left by another network are unproven too, but come from the servers in `normal`, or lack the
+// signature that `groups` have for the service.
+std::vector<IpAddress> find_reflectors(const ReflectedReplies& replies, uint16_t port,
+                                       std::span<const TrafficGroup> groups,
+                                       const NormalTraffic& normal);
+
+struct NormalReplies {
+  double pps = 0;
+  double proven_pps = 0;  // The part whose queries a probe has seen.
+};
+
+// Returns the victim's normal replies from `port`, or nullopt if it has no profile.
+std::optional<NormalReplies> find_normal_replies(const NormalTraffic& normal, uint16_t port);
 
 // The sources of the replies. It forgets the older half when it is full.
 class ReflectorSet {

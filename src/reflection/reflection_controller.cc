@@ -35,8 +35,6 @@ wire::Reflection::Entry encode_request_entry(const LimitKey& key, const RequestE
   message.set_false_match_bound(entry.confirmation.false_match_bound);
   message.set_offered_pps(entry.is_active(now) ? entry.offered_pps : 0);
   message.set_peak_pps(entry.peak_pps);
-  message.set_is_forgery_proven(entry.is_forgery_proven);
-  message.set_risk(entry.risk);
   *message.mutable_rule() = to_wire(key.rule);
   message.set_flood_age_ms(
       std::clamp<int64_t>(to_milliseconds(now - entry.flood_time), 0, UINT32_MAX));
@@ -68,7 +66,7 @@ RequestTracer* ReflectionController::add_tracer(uint16_t port) {
                                            .is_overloaded = is_overloaded_,
                                            .on_answers =
                                                [this](const RequestOutcome& outcome) {
-                                                 record_refusals(outcome.unreached);
+                                                 leases_->record_failures(outcome.unreached);
                                                  for (const auto& [asn, report] : outcome.reports)
                                                    leases_->record_report(asn, report,
                                                                           outcome.query_time);
@@ -107,11 +105,15 @@ void ReflectionController::recall_entries(const Reflections& stored, const Norma
 }
 
 void ReflectionController::record_samples(const WeightedSamples& samples,
-                                          const NormalTraffic& normal) {
-  for (const auto& [port, replies] :
-       find_reflected_replies(samples, settings_.filter.source_port)) {
+                                          std::span<const TrafficGroup> groups,
+                                          const NormalTraffic& normal, bool is_history) {
+  for (auto& [port, replies] : find_reflected_replies(samples, settings_.filter.source_port)) {
     if (replies.inputs.size() < kMinGroupSampleCount && !tracers_.contains(port)) continue;
-    if (RequestTracer* tracer = add_tracer(port)) tracer->record_replies(replies);
+    RequestTracer* tracer = add_tracer(port);
+    if (tracer == nullptr || (is_history && tracer->has_replies())) continue;
+    // Past replies start a search only if a limit still matches them.
+    if (is_history) replies.fraction = 0;
+    tracer->record_replies(replies, find_reflectors(replies, port, groups, normal));
   }
   for (RequestTracer& tracer : tracers_ | std::views::values) tracer.record_profile(normal);
 }
@@ -122,6 +124,9 @@ void ReflectionController::record_limits(const DesiredLimits& limits, TimePoint 
 }
 
 void ReflectionController::record_reports(const RoundOutcome& outcome) {
+  // Such an aggregate serves its hosts' ids, but their drivers keep the leases on the requests.
+  if (settings_.members.sole_member) return;
+  if (leases_) leases_->record_failures(outcome.unreached);
   bool has_lease = false;
   for (const auto& [asn, report] : outcome.reports) {
     if (!has_source_lease(report)) continue;
@@ -131,25 +136,33 @@ void ReflectionController::record_reports(const RoundOutcome& outcome) {
   if (has_lease) reconcile_limits();
 }
 
-// Such a member sends no report, so only the answer to an order shows whether it keeps its leases.
-void ReflectionController::record_refusals(const std::vector<UnreachedMember>& unreached) {
-  for (const UnreachedMember& member : unreached) {
-    if (member.failure && member.failure->reason == wire::FAILURE_REASON_REFUSED)
-      leases_->record_query_refusal(member.asn);
-  }
-}
-
-// A lift for the link's other traffic applies to the requests too, but an order does not.
+// A lift for the link's other traffic applies to the requests too, but an order does not. The
+// catalog has removed the orders that precede a lift. MODE_AUTOMATIC only bounds the rate.
 const RequestOverride* ReflectionController::find_choice(const DirectedLink& link) const {
+  const RequestOverride* result = nullptr;
   for (const RequestOverride& choice : settings_.request_overrides) {
-    if (get_directed_link(choice) == link && choice.mode() != RequestOverride::MODE_AUTOMATIC)
-      return &choice;
+    if (get_directed_link(choice) != link) continue;
+    if (choice.mode() == RequestOverride::MODE_LIFTED) return &choice;
+    if (result == nullptr || (result->mode() == RequestOverride::MODE_AUTOMATIC &&
+                              (choice.mode() != RequestOverride::MODE_AUTOMATIC ||
+                               choice.rate_pps() > result->rate_pps()))) {
+      result = &choice;
+    }
   }
+  if (result != nullptr && result->mode() != RequestOverride::MODE_AUTOMATIC) return result;
   for (const RequestOverride& choice : settings_.link_overrides) {
     if (get_directed_link(choice) == link && choice.mode() == RequestOverride::MODE_LIFTED)
       return &choice;
   }
-  return nullptr;
+  return result;
+}
+
+wire::RequestRisk ReflectionController::get_risk(const RequestEntry& entry) const {
+  return add_undeclared_site_risk(entry.risk, settings_.is_multihomed);
+}
+
+bool ReflectionController::is_forgery_proven(const RequestEntry& entry) const {
+  return entry.is_forgery_proven && settings_.is_multihomed == false;
 }
 
 wire::Reflection::Action ReflectionController::select_action(const LimitKey& key,
@@ -160,9 +173,10 @@ wire::Reflection::Action ReflectionController::select_action(const LimitKey& key
       (!entry.is_active(loop_.now()) && mode != RequestOverride::MODE_PINNED))
     return wire::Reflection::ACTION_NONE;
   if (mode == RequestOverride::MODE_LIFTED) return wire::Reflection::ACTION_LIFTED;
-  const bool is_automatic =
-      settings_.mode == wire::REQUESTER_MODE_AUTOMATIC && entry.risk == wire::REQUEST_RISK_NONE;
-  const bool is_approved = choice != nullptr && settings_.mode != wire::REQUESTER_MODE_OBSERVE;
+  const bool is_automatic = settings_.mode == wire::REQUESTER_MODE_AUTOMATIC &&
+                            get_risk(entry) == wire::REQUEST_RISK_NONE;
+  const bool is_approved =
+      mode != RequestOverride::MODE_AUTOMATIC && settings_.mode != wire::REQUESTER_MODE_OBSERVE;
   return is_automatic || is_approved ? wire::Reflection::ACTION_ORDERED
                                      : wire::Reflection::ACTION_PROPOSED;
 }
@@ -177,7 +191,7 @@ DesiredLimit ReflectionController::build_limit(const LimitKey& key,
   limit.set_link(key.link.id.value);
   limit.set_direction(key.link.direction);
   *limit.mutable_filter() = to_wire(key.rule);
-  limit.set_is_forgery_proven(entry.is_forgery_proven);
+  limit.set_is_forgery_proven(is_forgery_proven(entry));
   const RequestOverride* choice = find_choice(key.link);
   desired.has_operator_rate = choice != nullptr && choice->has_rate_pps();
   limit.set_rate_pps(desired.has_operator_rate ? choice->rate_pps() : kRequestLimitPps);
@@ -188,7 +202,7 @@ void ReflectionController::log_entry(const LimitKey& key, const RequestEntry& en
                                      wire::Reflection::Action action) {
   spdlog::info("incident {}: requests ({}) enter at {} link {}: {}, risk {}", settings_.id,
                key.rule, key.link.asn, key.link.id, get_action_name(action),
-               get_risk_name(entry.risk));
+               get_risk_name(get_risk(entry)));
 }
 
 void ReflectionController::reconcile_limits() {
@@ -205,7 +219,7 @@ void ReflectionController::reconcile_limits() {
     for (const auto& [key, entry] : tracer.get_entries()) {
       if (entry.is_boundary()) continue;
       const wire::Reflection::Action action = select_action(key, entry);
-      const auto& state = logged_states_[key] = {action, entry.risk};
+      const auto& state = logged_states_[key] = {action, get_risk(entry)};
       if (!previous_states.contains(key) || previous_states.at(key) != state)
         log_entry(key, entry, action);
       if (action == wire::Reflection::ACTION_ORDERED) desired[key] = build_limit(key, entry);
@@ -225,8 +239,10 @@ void ReflectionController::add_to_findings(wire::IncidentFindings& findings) con
     if (!tracer.has_started()) continue;
     wire::Reflection& reflection = *findings.add_reflections() = tracer.build_findings();
     for (const auto& [key, entry] : tracer.get_entries()) {
-      (*reflection.add_entries() = encode_request_entry(key, entry, now))
-          .set_action(select_action(key, entry));
+      auto& message = *reflection.add_entries() = encode_request_entry(key, entry, now);
+      message.set_action(select_action(key, entry));
+      message.set_risk(get_risk(entry));
+      message.set_is_forgery_proven(is_forgery_proven(entry));
       // The limit has ended the replies, but the incident must stay open.
       if (entry.flood_time > now - kEvidenceWindow) findings.set_is_flooded(true);
     }

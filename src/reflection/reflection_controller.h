@@ -35,8 +35,15 @@ class ReflectionController {
   void inherit_findings(const wire::IncidentFindings& findings, TimePoint report_time);
   // `stored` are from the event log, and may have entries of a driver whose report is lost.
   void recall_entries(const Reflections& stored, const NormalTraffic& normal);
-  // `samples` are labelled packets toward the victim.
-  void record_samples(const WeightedSamples& samples, const NormalTraffic& normal);
+  // As in LeaseController. Call inherit_findings() first.
+  void inherit_nonces(const MemberNonces& nonces, TimePoint arrival_time) {
+    if (leases_) leases_->inherit_nonces(nonces, arrival_time);
+  }
+  MemberNonces list_nonces() const { return leases_ ? leases_->list_nonces() : MemberNonces(); }
+  // `samples` are packets toward the victim, and `groups` are their labels. Those with `is_history`
+  // only show the reflectors to a driver for which the limits leave too few replies.
+  void record_samples(const WeightedSamples& samples, std::span<const TrafficGroup> groups,
+                      const NormalTraffic& normal, bool is_history);
   // `flood_time` is the latest sign of any flood of the incident.
   void record_limits(const DesiredLimits& limits, TimePoint flood_time);
   // Adopts the source-keyed leases that the answers to a round of the incident report.
@@ -49,10 +56,11 @@ class ReflectionController {
   // Returns null if there are too many services.
   RequestTracer* add_tracer(uint16_t port);
   const wire::IncidentEvent::LinkOverride* find_choice(const DirectedLink& link) const;
+  wire::RequestRisk get_risk(const RequestEntry& entry) const;
+  bool is_forgery_proven(const RequestEntry& entry) const;
   wire::Reflection::Action select_action(const LimitKey& key, const RequestEntry& entry) const;
   DesiredLimit build_limit(const LimitKey& key, const RequestEntry& entry) const;
   void log_entry(const LimitKey& key, const RequestEntry& entry, wire::Reflection::Action action);
-  void record_refusals(const std::vector<UnreachedMember>& unreached);
   void reconcile_limits();
 
   const DriverEnvironment& environment_;

@@ -21,7 +21,9 @@ constexpr std::array<RiskText, wire::RequestRisk_ARRAYSIZE> kRiskTexts = {
       "The victim normally gets replies from this service, but no own probe sees its queries."},
      {"unprobed_exit",
       "The victim's member has a link without a probe, by which they may have left."},
-     {"multihomed", "The prefix is multihomed or anycast, so another site may have sent them."},
+     {"multihomed",
+      "The prefix lacks multihomed = false or has two members, so another site may have sent "
+      "them."},
      {"sent_by_member",
       "They came through the victim's own member, so the victim may have sent them."}}};
 

@@ -10,8 +10,6 @@ namespace {
 constexpr double kMinLengthFraction = 0.1;
 // If the common lengths cover less, the requests are as irregular as real queries.
 constexpr double kMinRegularFraction = 0.5;
-// A client has only a few servers.
-constexpr size_t kMinReflectorCount = 8;
 constexpr size_t kMinOtherRequestCount = 2;
 constexpr double kMinRequestPps = 5;
 constexpr double kMinPeakFraction = 0.01;
@@ -20,6 +18,12 @@ constexpr double kMinOwnRiseFactor = 4;
 constexpr Duration kCrossingHoldTime = 10min;
 // While neither a count nor a drop counter is available.
 constexpr Duration kMaxUncountedTime = 10min;
+// A rule's first drops are reported within this time.
+constexpr Duration kMaxDropReportDelay = 20s;
+// Two probes and a drop counter measure the victim's queries over different intervals.
+constexpr double kOwnQueryMarginFactor = 2;
+// Stands for the lengths of an inherited sign. No UDP packet has it.
+constexpr uint16_t kUnknownRequestLength = 0;
 
 using Requests = std::vector<EnteredRequest>;
 
@@ -76,6 +80,41 @@ const wire::RateReport* find_rule_rates(const RequestOutcome& outcome, const Lin
                                                                       : nullptr;
 }
 
+// Returns an upper bound on the rate of the victim's own queries that match `rule`.
+double bound_own_query_pps(const RequestOutcome& outcome, const TrafficFilter& rule) {
+  const MemberObservation* member = outcome.result->find_member(outcome.result->get_origin());
+  if (member == nullptr) return 0;
+  double pps = 0;
+  for (const LinkObservation& link : member->links) {
+    if (link.kind != wire::LINK_KIND_CUSTOMER || !link.is_inbound()) continue;
+    if (const wire::RateReport* rates = find_rule_rates(outcome, link, rule))
+      pps += std::max<double>(rates->offered_pps(), rates->peak_pps());
+  }
+  return kOwnQueryMarginFactor * pps;
+}
+
+// A rule may drop the packets before the probe counts them. Drops of up to `own_pps` are no sign of
+// forged requests.
+void record_drops(const TrackedLease& lease, double own_pps, RequestEntry& entry) {
+  if (lease.reported_drop_count == 0 || lease.drop_time <= entry.drop_time) return;
+  if (entry.drop_time == TimePoint::min() || lease.reported_drop_count < entry.drop_count ||
+      double(lease.reported_drop_count - entry.drop_count) >=
+          own_pps * to_seconds(lease.drop_time - entry.drop_time)) {
+    entry.flood_time = std::max(entry.flood_time, lease.drop_time);
+  }
+  entry.drop_time = lease.drop_time;
+  entry.drop_count = lease.reported_drop_count;
+}
+
+// True if `outcome` has a current drop counter of `lease`, which is at member `asn`.
+bool has_current_drop_count(const TrackedLease& lease, Asn asn, const RequestOutcome& outcome) {
+  const auto report = outcome.reports.find(asn);
+  // Without a nonce, the responder had no enforcer to ask.
+  return report != outcome.reports.end() && !report->second.nonce().empty() &&
+         lease.is_in_force() && lease.status->has_dropped_packet_count() &&
+         lease.state_time < outcome.query_time - kMaxDropReportDelay;
+}
+
 QueryCrossings find_rule_crossings(const DirectedLink& link, const EntryContext& context) {
   return find_query_crossings(context.window, link,
                               context.leases.get_rule_support(link).is_router_wide());
@@ -115,7 +154,7 @@ void RequestEntries::record_outcome(const EntryContext& context) {
   }
   for (auto& [key, entry] : entries_) {
     const QueryCrossings crossings = find_rule_crossings(key.link, context);
-    if (crossings.is_crossed) signs_[key.link].crossing_time = now;
+    update_signs(key, crossings.is_crossed, context);
     // Once a rule is found safe, only a sign of real queries or the operator's knowledge ends that.
     const bool was_safe = entry.risk == wire::REQUEST_RISK_NONE;
     wire::RequestRisk risk = entry.risk;
@@ -128,11 +167,17 @@ void RequestEntries::record_outcome(const EntryContext& context) {
     }
     if (context.exit_risk == wire::REQUEST_RISK_MULTIHOMED)
       risk = std::max(risk, context.exit_risk);
-    entry.risk = std::max(risk, find_link_risk(key, context));
-    entry.is_forgery_proven |= entry.risk <= wire::REQUEST_RISK_SHARED_LINK;
+    const wire::RequestRisk link_risk = find_link_risk(key, context);
+    // A sign outlasts a gap, and the next driver learns of it only from the risk.
+    const bool is_sign_hidden =
+        risk == wire::REQUEST_RISK_COVERAGE_GAP && link_risk == wire::REQUEST_RISK_OTHER_REQUESTS;
+    entry.risk = is_sign_hidden ? link_risk : std::max(risk, link_risk);
+    if (entry.risk != wire::REQUEST_RISK_COVERAGE_GAP)
+      entry.is_forgery_proven = entry.risk <= wire::REQUEST_RISK_SHARED_LINK;
   }
   std::erase_if(signs_, [&](const auto& element) {
-    return find_link_entries(entries_, element.first).empty();
+    return find_link_entries(entries_, element.first).empty() &&
+           find_link_entries(recalled_keys_, element.first).empty();
   });
 }
 
@@ -144,16 +189,22 @@ void RequestEntries::record_counts(const EntryContext& context) {
     // An answer omits a link without traffic.
     const bool is_counted =
         link ? rates != nullptr : outcome.result->find_member(key.link.asn) != nullptr;
+    // At the victim's member, the customer links may carry the requests themselves.
+    const bool has_own_queries =
+        is_shared(key.link, context.now) && entry.risk != wire::REQUEST_RISK_SENT_BY_MEMBER;
+    const double own_pps = has_own_queries ? bound_own_query_pps(outcome, key.rule) : 0;
+    const bool lacks_probe = link ? rates == nullptr || link->has_missing_probe() : !is_counted;
     for (const auto& [lease_key, lease] : context.leases.find_link_leases(key.link)) {
-      // A rule may drop the packets before the probe counts them.
-      if (lease_key.rule == key.rule && lease.reported_drop_count > 0)
-        entry.flood_time = std::max(entry.flood_time, lease.drop_time);
+      if (lease_key.rule != key.rule) continue;
+      record_drops(lease, own_pps, entry);
+      if (lacks_probe && has_current_drop_count(lease, key.link.asn, outcome))
+        entry.count_time = std::max(entry.count_time, outcome.query_time);
     }
     // The first report of a watch has no rate yet.
     if (!is_counted || (rates != nullptr && !rates->is_exact())) continue;
     const double pps = rates ? rates->offered_pps() : 0;
     entry.peak_pps = std::max(entry.peak_pps, pps);
-    const double min_pps = std::max(kMinRequestPps, kMinPeakFraction * entry.peak_pps);
+    const double min_pps = own_pps + std::max(kMinRequestPps, kMinPeakFraction * entry.peak_pps);
     // The requests may take the members of a LAG whose probes are missing.
     if (pps < min_pps && link != nullptr && link->has_missing_probe()) continue;
     entry.count_time = outcome.query_time;
@@ -205,6 +256,12 @@ std::map<LimitKey, wire::RequestRisk> RequestEntries::confirm_entries(
     const std::optional<Confirmation> confirmation = confirm_requests(confirmer, link, group);
     if (!confirmation) continue;
     const LimitKey key{link, select_rule(link, group, is_regular, context)};
+    // A gap upstream makes an outbound entry look like a boundary. Its counts keep it active.
+    if (const auto known = entries_.find(key);
+        link_requests.boundary_asn != Asn{} && known != entries_.end() &&
+        !known->second.is_boundary() && known->second.is_active(context.now)) {
+      continue;
+    }
     RequestEntry* entry = add_entry(key, context.now);
     if (entry == nullptr) continue;
     entry->kind = observation.kind;
@@ -278,14 +335,26 @@ RequestEntry* RequestEntries::add_entry(const LimitKey& key, TimePoint now) {
 bool RequestEntries::inherit_entry(const LimitKey& key, RequestEntry entry, TimePoint now) {
   RequestEntry* added = entries_.contains(key) ? nullptr : add_entry(key, now);
   if (added == nullptr) return false;
-  if (entry.risk == wire::REQUEST_RISK_SHARED_LINK) signs_[key.link].crossing_time = now;
+  inherit_sign(key, entry.risk, now);
   *added = std::move(entry);
   return true;
 }
 
-bool RequestEntries::recall_key(const LimitKey& key, TimePoint now) {
-  return !entries_.contains(key) && recalled_keys_.size() < kMaxEntryCount &&
-         recalled_keys_.try_emplace(key, now + kMaxUncountedTime).second;
+bool RequestEntries::recall_key(const LimitKey& key, wire::RequestRisk risk, TimePoint now) {
+  if (entries_.contains(key) || recalled_keys_.size() >= kMaxEntryCount ||
+      !recalled_keys_.try_emplace(key, now + kMaxUncountedTime).second) {
+    return false;
+  }
+  inherit_sign(key, risk, now);
+  return true;
+}
+
+void RequestEntries::inherit_sign(const LimitKey& key, wire::RequestRisk risk, TimePoint now) {
+  if (risk == wire::REQUEST_RISK_SHARED_LINK) {
+    signs_[key.link].crossing_time = signs_[key.link].match_times[key.rule] = now;
+  } else if (risk == wire::REQUEST_RISK_OTHER_REQUESTS && key.rule.upper_layer_length) {
+    signs_[key.link].other_length_times[kUnknownRequestLength] = now;
+  }
 }
 
 bool RequestEntries::has_recalled_keys(TimePoint now) const {
@@ -327,6 +396,17 @@ bool RequestEntries::is_shared(const DirectedLink& link, TimePoint now) const {
   return signs != signs_.end() && signs->second.crossing_time > now - kCrossingHoldTime;
 }
 
+void RequestEntries::update_signs(const LimitKey& key, bool is_crossed,
+                                  const EntryContext& context) {
+  LinkSigns& signs = signs_[key.link];
+  if (is_crossed) signs.crossing_time = context.now;
+  if (is_shared(key.link, context.now) && context.queries.compute_matched_fraction(key.rule) > 0)
+    signs.match_times[key.rule] = context.now;
+  std::erase_if(signs.match_times, [&](const auto& element) {
+    return element.second < context.now - kCrossingHoldTime;
+  });
+}
+
 wire::RequestRisk RequestEntries::find_link_risk(const LimitKey& key,
                                                  const EntryContext& context) const {
   const auto signs = signs_.find(key.link);
@@ -334,7 +414,8 @@ wire::RequestRisk RequestEntries::find_link_risk(const LimitKey& key,
       (signs != signs_.end() && !signs->second.other_length_times.empty())) {
     return wire::REQUEST_RISK_OTHER_REQUESTS;
   }
-  return is_shared(key.link, context.now) && !context.queries.are_spared_by(key.rule)
+  return is_shared(key.link, context.now) && (!context.queries.has_enough_samples() ||
+                                              signs->second.match_times.contains(key.rule))
              ? wire::REQUEST_RISK_SHARED_LINK
              : wire::REQUEST_RISK_NONE;
 }

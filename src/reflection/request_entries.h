@@ -22,7 +22,9 @@ struct RequestEntry {
   double offered_pps = 0;
   double peak_pps = 0;
   TimePoint flood_time;  // The latest sign of the requests.
-  TimePoint count_time;  // Of the latest answer of the link's probe.
+  TimePoint count_time;  // Of the latest answer of the link's probe, or of the rule's drop counter.
+  TimePoint drop_time = TimePoint::min();  // When the rule's drop counter last changed.
+  uint64_t drop_count = 0;                 // At `drop_time`.
 
   bool is_boundary() const { return boundary_asn != Asn{}; }
   // False once the requests have ended.
@@ -54,8 +56,9 @@ class RequestEntries {
   // Adds an entry that another driver has found. Returns false if it exists or there is no room.
   bool inherit_entry(const LimitKey& key, RequestEntry entry, TimePoint now);
   // `key` was an entry of an earlier driver whose report is lost. For a while, the requests of its
-  // length on its link count as going to the reflectors. Returns false if it is known.
-  bool recall_key(const LimitKey& key, TimePoint now);
+  // length on its link count as going to the reflectors, and the sign behind its `risk` holds.
+  // Returns false if it is known.
+  bool recall_key(const LimitKey& key, wire::RequestRisk risk, TimePoint now);
   // True while a recalled key is no entry again.
   bool has_recalled_keys(TimePoint now) const;
 
@@ -68,8 +71,11 @@ class RequestEntries {
   struct LinkSigns {
     TimePoint crossing_time = TimePoint::min();
     std::map<uint16_t, TimePoint> other_length_times;
+    std::map<TrafficFilter, TimePoint> match_times;  // When a rule last matched a crossing query.
   };
 
+  // Another driver's findings do not date the sign behind `risk`, so its hold time starts again.
+  void inherit_sign(const LimitKey& key, wire::RequestRisk risk, TimePoint now);
   void record_counts(const EntryContext& context);
   // Returns the entries that the window confirms, each with its risk by the origin of its samples.
   std::map<LimitKey, wire::RequestRisk> confirm_entries(const DirectedLink& link,
@@ -82,13 +88,15 @@ class RequestEntries {
   void record_other_requests(const DirectedLink& link, const LinkRequests& requests,
                              const EntryContext& context);
   bool is_shared(const DirectedLink& link, TimePoint now) const;
+  // Records the crossings and matches of the victim's queries, and removes the expired signs.
+  void update_signs(const LimitKey& key, bool is_crossed, const EntryContext& context);
   // Returns the risk that the signs on the link of `key` show.
   wire::RequestRisk find_link_risk(const LimitKey& key, const EntryContext& context) const;
 
   TrafficFilter filter_;
   Entries entries_;
   std::map<LimitKey, TimePoint> recalled_keys_;  // With their expiry times.
-  std::map<DirectedLink, LinkSigns> signs_;      // Of the links with an entry.
+  std::map<DirectedLink, LinkSigns> signs_;      // Of the links with an entry or a recalled key.
 };
 
 }  // namespace bifrost

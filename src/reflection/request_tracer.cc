@@ -49,20 +49,23 @@ RequestTracer::RequestTracer(Dependencies dependencies, uint16_t port)
     : dependencies_(std::move(dependencies)),
       filter_(make_source_filter(dependencies_.settings.filter.destination, port)) {}
 
-void RequestTracer::record_replies(const ReflectedReplies& replies) {
+void RequestTracer::record_replies(const ReflectedReplies& replies,
+                                   std::span<const IpAddress> reflectors) {
   const bool is_sufficient = replies.inputs.size() >= kMinGroupSampleCount;
-  if (!is_sufficient && reflectors_.size() > 0) return;
+  if (!is_sufficient && has_replies()) return;
+  for (const IpAddress& address : reflectors) reflectors_.add_reflector(address);
   // After a takeover, the limits may leave so few replies that several rounds must collect them.
   if (is_sufficient) reply_inputs_.clear();
   std::ranges::copy(replies.inputs, std::back_inserter(reply_inputs_));
   if (reply_inputs_.size() < kMinGroupSampleCount) return;
-  for (const DigestInput& input : reply_inputs_) reflectors_.add_reflector(input.get_source());
+  reply_batch_ =
+      reflectors_.size() < kMinReflectorCount ? reply_inputs_ : std::vector<DigestInput>();
   reply_inputs_ = select_evenly(reply_inputs_, kReplyInputCount);
   reply_fraction_ = replies.fraction;
 }
 
 void RequestTracer::record_profile(const NormalTraffic& normal) {
-  queries_.set_normal_pps(find_normal_reply_pps(normal, *filter_.destination_port));
+  queries_.set_normal_replies(find_normal_replies(normal, *filter_.destination_port));
 }
 
 void RequestTracer::record_limits(const DesiredLimits& limits, TimePoint flood_time) {
@@ -74,7 +77,12 @@ void RequestTracer::record_limits(const DesiredLimits& limits, TimePoint flood_t
     if (std::ranges::none_of(reply_inputs_, matches_reply)) continue;
     time = std::max(time.value_or(TimePoint::min()), limit.flood_time);
     scope_.add_directed_member(key.link.asn);
+    // A profile that has learned the flood has its reflectors as the victim's servers.
+    for (const DigestInput& input : reply_batch_) {
+      if (matches_reply(input)) reflectors_.add_reflector(input.get_source());
+    }
   }
+  if (reflectors_.size() >= kMinReflectorCount) reply_batch_ = {};
   if (!time && entries_.has_recalled_keys(loop_.now())) {
     time = flood_time;
     for (const DesiredLimit& limit : limits | std::views::values)
@@ -114,7 +122,7 @@ void RequestTracer::recall_entries(const wire::Reflection& stored) {
   for (const wire::Reflection::Entry& entry : stored.entries()) {
     const Result<TrafficFilter> rule = from_wire(entry.rule());
     if (!rule || !contains(filter_, *rule)) continue;
-    if (entries_.recall_key({get_directed_link(entry), *rule}, loop_.now()))
+    if (entries_.recall_key({get_directed_link(entry), *rule}, entry.risk(), loop_.now()))
       scope_.add_directed_member(Asn{entry.asn()});
   }
 }
@@ -134,10 +142,19 @@ void RequestTracer::adopt_lease(const LimitKey& key, const wire::LeaseStatus& st
   schedule_round();
 }
 
+bool RequestTracer::needs_checks(const LimitKey& key, const RequestEntry& entry) const {
+  const auto is_desired = [&](const LeaseSet::Leases::value_type& element) {
+    return element.first.rule == key.rule && element.second.is_desired && element.second.is_held();
+  };
+  return !entry.is_boundary() &&
+         (entry.is_active(loop_.now()) ||
+          std::ranges::any_of(dependencies_.leases.find_link_leases(key.link), is_desired));
+}
+
 std::set<Asn> RequestTracer::list_entry_members() const {
   std::set<Asn> members;
   for (const auto& [key, entry] : get_entries()) {
-    if (entry.is_active(loop_.now()) && !entry.is_boundary()) members.insert(key.link.asn);
+    if (needs_checks(key, entry)) members.insert(key.link.asn);
   }
   return members;
 }
@@ -182,8 +199,8 @@ TimePoint RequestTracer::find_search_time(TimePoint now) const {
 
 TimePoint RequestTracer::find_check_time() const {
   TimePoint time = TimePoint::max();
-  for (const RequestEntry& entry : get_entries() | std::views::values) {
-    if (!entry.is_active(loop_.now()) || entry.is_boundary()) continue;
+  for (const auto& [key, entry] : get_entries()) {
+    if (!needs_checks(key, entry)) continue;
     time = std::min(time, check_time_ + kCheckInterval);
     // Only a count after the hold time ends a rule, and drop counters have already delayed its
     // start.
@@ -321,7 +338,7 @@ void RequestTracer::handle_outcome(uint64_t round_number, const RequestOutcome& 
     queries_.record_outcome(outcome, round_sample_duration_);
     entries_.record_outcome({window_, outcome, queries_, reflectors_, dependencies_.leases,
                              find_exit_risk(environment_, get_owned_prefix(filter_),
-                                            dependencies_.settings.is_multihomed),
+                                            dependencies_.settings.is_multihomed == true),
                              loop_.now()});
     record_path();
     if (!outcome.has_pending_query) is_awaiting_round_ = false;

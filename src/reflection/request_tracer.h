@@ -19,6 +19,14 @@ namespace bifrost {
 wire::RequestRisk find_exit_risk(const DriverEnvironment& environment, const Prefix& source,
                                  bool is_multihomed);
 
+// No probe can rule out another site of the prefix, so only `is_multihomed` = false does. Any other
+// `risk` says more than that the setting is absent, and is returned unchanged.
+inline wire::RequestRisk add_undeclared_site_risk(wire::RequestRisk risk,
+                                                  std::optional<bool> is_multihomed) {
+  return risk == wire::REQUEST_RISK_NONE && is_multihomed != false ? wire::REQUEST_RISK_MULTIHOMED
+                                                                   : risk;
+}
+
 class RequestTracer {
  public:
   // The references must outlive the tracer.
@@ -34,7 +42,8 @@ class RequestTracer {
 
   RequestTracer(Dependencies dependencies, uint16_t port);
 
-  void record_replies(const ReflectedReplies& replies);
+  // `reflectors` are the result of find_reflectors() for `replies`.
+  void record_replies(const ReflectedReplies& replies, std::span<const IpAddress> reflectors);
   void record_profile(const NormalTraffic& normal);
   // Takes the time of the replies' flood, and the members that carry it, from the incident's
   // limits. `flood_time` is that of the whole incident.
@@ -47,6 +56,7 @@ class RequestTracer {
   // Call after the entries or their leases have changed.
   void schedule_round();
 
+  bool has_replies() const { return reply_inputs_.size() >= kMinGroupSampleCount; }
   // False while the replies have had no flood verdict.
   bool has_started() const { return reply_time_ != TimePoint::min() || !get_entries().empty(); }
   const RequestEntries::Entries& get_entries() const { return entries_.get_entries(); }
@@ -54,6 +64,8 @@ class RequestTracer {
   wire::Reflection build_findings() const;
 
  private:
+  // A pinned entry needs rounds without requests too, because their answers renew its lease.
+  bool needs_checks(const LimitKey& key, const RequestEntry& entry) const;
   std::set<Asn> list_entry_members() const;
   // True if an active entry that can get a rule has `risk`.
   bool has_active_risk(wire::RequestRisk risk) const;
@@ -77,6 +89,7 @@ class RequestTracer {
 
   ReflectorSet reflectors_;
   std::vector<DigestInput> reply_inputs_;  // A few of the latest ones.
+  std::vector<DigestInput> reply_batch_;   // All of them, only while few reflectors are known.
   double reply_fraction_ = 0;
   TimePoint reply_time_ = TimePoint::min();  // The latest sign of their flood.
   SearchScope scope_;

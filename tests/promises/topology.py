@@ -74,7 +74,13 @@ EXEMPTION_SETTINGS = [
     for prefix in EXEMPTING_PREFIXES
 ]
 
-VICTIM_SETTINGS = """
+VICTIM_SETTINGS = f"""
+[[prefixes]]
+prefix = "198.18.3.0/24"
+multihomed = false
+[[prefixes]]
+prefix = "{PUBLISHED_PREFIX}"
+multihomed = false
 [[prefixes]]
 prefix = "198.18.2.1/32"
 mode = "manual"

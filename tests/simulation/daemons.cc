@@ -54,8 +54,9 @@ Policy make_policy(const lab::Scenario& scenario, Asn asn) {
 }
 
 // Throws for an invalid entry.
-std::vector<PrefixSettings> make_prefix_settings(const lab::NetworkSpec& network) {
-  const std::string text = lab::format_toml_document({{"prefixes", network.prefix_settings}});
+std::vector<PrefixSettings> make_prefix_settings(const lab::Scenario& scenario, Asn asn) {
+  const std::string text = lab::format_toml_document(
+      {{"prefixes", lab::list_prefix_settings(scenario, scenario.get_network(asn))}});
   const TomlTable root = parse_toml(text, "prefix_settings").value();
   std::vector<PrefixSettings> entries = read_prefixes(root, {});
   if (const Result<> result = root.finish(); !result)
@@ -143,7 +144,7 @@ ManagerProcess::ManagerProcess(World& world, Host& host, std::shared_ptr<const R
                make_policy(world.scenario, host.node.asn)),
       calls_(loop, manager_.get_log(), manager_.get_registers()) {
   manager_.get_incidents().set_prefix_settings(
-      make_prefix_settings(world.scenario.get_network(host.node.asn)),
+      make_prefix_settings(world.scenario, host.node.asn),
       world.scenario.is_gated ? wire::VERDICT_POLICY_GATED : wire::VERDICT_POLICY_STRICT);
   if (const Result<> result = manager_.start(); !result)
     throw std::runtime_error(result.error().message);

@@ -80,11 +80,11 @@ def test_each_service_is_limited_at_its_spoofer_despite_faults(run_lab: LabFacto
 
 
 @pytest.mark.parametrize(
-    "case", ["shared_link", "unprobed_exit", "multihomed", "anycast", "coverage_gap"]
+    "case", ["shared_link", "unprobed_exit", "multihomed", "anycast", "undeclared", "coverage_gap"]
 )
 def test_rule_that_could_drop_real_queries_needs_approval(start_lab: LabFactory, case: str) -> None:
     scenario = make_reflection("dns")
-    risk = "multihomed" if case == "anycast" else case
+    risk = "multihomed" if case in ("anycast", "undeclared") else case
     if risk == "shared_link":
         # The queries leave the alliance at a, and return on the spoofer's link.
         path = ["a-victim", "a-transit", *SPOOFER_PATH]
@@ -95,6 +95,11 @@ def test_rule_that_could_drop_real_queries_needs_approval(start_lab: LabFactory,
         find_link_end(scenario, VICTIM_ASN, QUERY_PATH[1])["probe"] = False
     elif case == "anycast":
         scenario["networks"][0]["prefix_settings"] = [{"prefix": VICTIM, "multihomed": True}]
+    elif case == "undeclared":
+        # A second site sends queries of the forged length, so the lab leaves `multihomed` unset.
+        site_fields = {"payload_sizes": None, "headers": {"payload_size": SERVICES["dns"][1]}}
+        paths = [{"links": SPOOFER_PATH}]
+        scenario["flows"].append(make_queries("dns", id="site", paths=paths, pps=10, **site_fields))
     elif risk == "multihomed":
         scenario["networks"][2]["prefixes"] = scenario["networks"][0]["prefixes"]
         scenario["networks"][3]["policy"] = {"shared_prefix_mode": "automatic"}
@@ -103,7 +108,7 @@ def test_rule_that_could_drop_real_queries_needs_approval(start_lab: LabFactory,
     lab = start_lab(scenario)
     victim = lab.get_manager(VICTIM_ASN)
 
-    _, entry = wait_for_request_entry(victim, link="d-edge", risk=risk, state="proposed")
+    incident, entry = wait_for_request_entry(victim, link="d-edge", risk=risk, state="proposed")
     assert list_source_rules(lab) == []
 
     run_cli(victim, *entry["command"].split()[1:])
@@ -111,6 +116,9 @@ def test_rule_that_could_drop_real_queries_needs_approval(start_lab: LabFactory,
     assert (lease["forged_source"], lease["destination_port"]) == (VICTIM, 53)
     spoofing_links = lab.get_manager(SPOOFER_ASN).get("/v1/spoofing")["links"]
     assert len(spoofing_links) == (risk == "shared_link")
+
+    run_cli(victim, "limit", "lift", incident["id"], SPOOFER_ASN, "d-edge")
+    wait_until(lambda: list_source_rules(lab, "remove"), 10, "the removal of the rule")
 
 
 def test_rule_follows_the_end_of_faults_and_ends_with_a_reroute(start_lab: LabFactory) -> None:

@@ -59,6 +59,8 @@ class ReflectionNetwork(RouterAlliance):
                 self.run_command(f"member add-link {'-'.join(link)} {options}")
         with open(directory / "a/probe-a-victim.toml", "a") as config:
             config.write(f'[detector]\nvectors = ["udp"]\nthreshold_pps = {REQUEST_PPS // 4}\n')
+        with open(directory / "a/manager.toml", "a") as config:
+            config.write(f'[[prefixes]]\nprefix = "{self.victim}"\nmultihomed = false\n')
 
     def get_address(
         self, link_index: int, host: int

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "evidence/round_result.h"
+#include "incident/findings/lease_lists.h"
 #include "incident/findings/limit_history.h"
 #include "incident/planning/lease_set.h"
 #include "lease/lease.h"
@@ -71,7 +72,7 @@ double get_total_pps(const Findings& findings) {
 }
 
 // Moves the entries of `findings` to `entries`.
-void take_entries(Findings& findings, double UnitedEntry::* rate,
+void take_entries(Findings& findings, double UnitedEntry::*rate,
                   std::map<DirectedLink, UnitedEntry>& entries) {
   for (size_t index = 0; index < kEntryLists.size(); ++index) {
     auto& list = *(findings.*kEntryLists[index])();
@@ -250,8 +251,8 @@ bool has_named_entry(const wire::IncidentFindings& findings) {
 }
 
 bool has_pending_or_held_limit(const wire::IncidentFindings& findings) {
-  return std::ranges::any_of(findings.limits(), [](const Findings::Lease& lease) {
-    return lease.status().state() < wire::LEASE_STATE_WITHDRAWN;
+  return std::ranges::any_of(list_all_leases(findings), [](const Findings::Lease* lease) {
+    return lease->status().state() < wire::LEASE_STATE_WITHDRAWN;
   });
 }
 

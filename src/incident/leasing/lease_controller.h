@@ -13,6 +13,7 @@
 #include "incident/planning/lease_set.h"
 #include "proto/incident.pb.h"
 #include "trace/requester.h"
+#include "trace/unreached.h"
 
 namespace bifrost {
 
@@ -57,6 +58,8 @@ class LeaseController {
   bool advance_renewals(Asn asn, Duration report_interval);
   // True if a lease of the member would be close to its expiry after one lost report.
   bool needs_frequent_nonces(Asn asn) const;
+  // Calls the next two methods for the members that a round has not reached.
+  void record_failures(std::span<const UnreachedMember> unreached);
   // The member has refused a query, so only the answer to an order can report a lease's end.
   void record_query_refusal(Asn asn);
   // An overloaded manager has refused a query for the member, and may refuse every poll. Until the

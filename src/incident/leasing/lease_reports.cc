@@ -13,6 +13,7 @@
 #include "lease/lease_table.h"
 #include "lease/limit_checks.h"
 #include "packet/filter_algebra.h"
+#include "trace/member_outcome.h"
 
 namespace bifrost {
 namespace {
@@ -173,6 +174,14 @@ void LeaseController::record_report(Asn asn, const wire::EnforcementReport& repo
       member.next_order_time = loop_.now() + kCloseArrivalDelay;
     }
     lease.expiry_time = query_time;
+  }
+}
+
+void LeaseController::record_failures(std::span<const UnreachedMember> unreached) {
+  for (const UnreachedMember& member : unreached) {
+    if (!member.failure) continue;
+    if (member.failure->reason == wire::FAILURE_REASON_REFUSED) record_query_refusal(member.asn);
+    if (shows_overload(*member.failure)) record_overload(member.asn);
   }
 }
 

@@ -39,14 +39,6 @@ class ReflectionFaultTest : public ReflectionTest {
     }
   }
 
-  Flow& add_queries_of_forged_length(const Path& path = kFromVictim,
-                                     const Path& reply_path = kToVictim) {
-    Flow& queries = add_queries(path, reply_path);
-    queries.spec.payload_sizes.clear();
-    queries.spec.headers.payload_size = kForgedPayloadSize;
-    return queries;
-  }
-
   void expect_limit_within(Duration duration, const std::string& link = "c-edge") {
     run_for(duration);
     EXPECT_EQ(get_request_links(), Names{link});
@@ -206,15 +198,20 @@ TEST_F(ReflectionFaultTest, RuleThatMatchesFewQueriesGetsNoRouteChecks) {
   EXPECT_LE(rounds.get_increase(), 7);
 }
 
-// The site's queries differ from the forged requests in nothing that a probe
-// sees.
-TEST_F(ReflectionFaultTest, KnownIssueUndeclaredSiteBehindTheSpoofersLinkKeepsItsQueries) {
+// The site's queries differ from the forged requests in nothing that a probe sees.
+TEST_F(ReflectionFaultTest, UndeclaredSiteBehindTheSpoofersLinkKeepsItsQueries) {
+  prefix_settings_.clear();
   const Flow& queries = add_queries_of_forged_length({"c-edge", "b-c", "b-edge2"}, {});
   start_alliance();
   add_forged_requests();
   alert_victim();
   run_for(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(queries.dropped_count, 0), "dropped_count");
+  EXPECT_EQ(queries.dropped_count, 0);
+  expect_proposal("c-edge", wire::REQUEST_RISK_MULTIHOMED);
+  EXPECT_FALSE(get_reflection().entries().at(0).is_forgery_proven());
+  override_requests("c-edge", LinkOverride::MODE_ORDERED);
+  expect_limit_within(1s);
+  EXPECT_FALSE(get_view().findings.request_limits().at(0).status().limit().is_forgery_proven());
 }
 
 // The requests enter and leave at one member, and the replies enter at another.

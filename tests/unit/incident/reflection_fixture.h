@@ -14,6 +14,12 @@ class ReflectionTest : public IncidentTest {
   // The victim's queries leave the alliance, and return on the spoofer's link.
   inline static const Path kViaSpoofer = {"a-victim", "a-edge", "c-edge", "b-c", "b-edge2"};
 
+  ReflectionTest() {
+    on_manager_start_ = [this](char member, int index) {
+      get_manager(member, index).get_incidents().set_prefix_settings(prefix_settings_);
+    };
+  }
+
   Flow& add_exchange(const Path& path, const Path& reply_path, double pps,
                      std::string_view servers) {
     Flow& requests = add_flow(path, pps, servers);
@@ -36,6 +42,14 @@ class ReflectionTest : public IncidentTest {
   Flow& add_queries(const Path& path = kFromVictim, const Path& reply_path = kToVictim) {
     Flow& queries = add_exchange(path, reply_path, 200, servers_);
     queries.spec.payload_sizes = {{1, {20, 60}}};
+    return queries;
+  }
+
+  Flow& add_queries_of_forged_length(const Path& path = kFromVictim,
+                                     const Path& reply_path = kToVictim) {
+    Flow& queries = add_queries(path, reply_path);
+    queries.spec.payload_sizes.clear();
+    queries.spec.headers.payload_size = kForgedPayloadSize;
     return queries;
   }
 
@@ -81,8 +95,10 @@ class ReflectionTest : public IncidentTest {
     expect_proposal(path.front(), risk);
   }
 
-  void override_requests(const std::string& link, LinkOverride::Mode mode) {
+  void override_requests(const std::string& link, LinkOverride::Mode mode,
+                         std::optional<double> rate_pps = {}) {
     LinkOverride choice;
+    if (rate_pps) choice.set_rate_pps(*rate_pps);
     choice.set_asn(get_asn(link.front()).value);
     choice.set_link(link);
     choice.set_mode(mode);
@@ -92,6 +108,9 @@ class ReflectionTest : public IncidentTest {
     }));
   }
 
+  std::vector<PrefixSettings> prefix_settings_ = {
+      {.prefix = *parse_prefix("198.18.0.0/16"), .is_multihomed = false},
+      {.prefix = *parse_prefix("2001:db8::/32"), .is_multihomed = false}};
   std::string victim_ = "198.18.0.1";
   std::string reflectors_ = "203.0.113.0/24";
   std::string servers_ = "192.0.2.0/30";

@@ -286,11 +286,7 @@ TEST_F(ReflectionTest, PrefixOfTwoMembersIsNotSampledOnExternalLinks) {
 }
 
 TEST_F(ReflectionTest, DeclaredMultihomingProvesNothing) {
-  on_manager_start_ = [this](char member, int index) {
-    get_manager(member, index)
-        .get_incidents()
-        .set_prefix_settings({{.prefix = *parse_prefix("198.18.0.0/24"), .is_multihomed = true}});
-  };
+  prefix_settings_ = {{.prefix = *parse_prefix("198.18.0.0/24"), .is_multihomed = true}};
   start_alliance();
   expect_no_automatic_limit(wire::REQUEST_RISK_MULTIHOMED);
 }

@@ -1,0 +1,13 @@
+# A rule on the requests outlasted them
+
+Found by an independent tester (a model). It was still in force 130 s after the attack, once with the link's probe down, and once
+with the victim's own queries on the link.
+
+**Cause.** Only a probe's count could show the end, and any count or drop counted as forged requests.
+
+**Fix.** Without the probe, a current drop counter that stands still ends the rule. On a shared link, counts and drops must exceed
+twice the victim's own matching queries, which its member counts in the same round.
+
+**Cost.** Forged requests below twice those queries, or without a probe below the rule's rate, keep no rule by their count.
+
+**Test.** `DropCounterEndsTheRuleWhileTheProbeIsDown`, `OwnQueriesDoNotKeepAnOrderedRule`.
