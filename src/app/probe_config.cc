@@ -120,7 +120,14 @@ FrameOptions read_frame_options(const TomlTable& table, size_t default_mtu_bytes
   options.mtu_bytes = table.get_integer("mtu_bytes", 576, 1 << 17, default_mtu_bytes);
   options.offloads = read_offload_state(table);
   options.has_pseudowires = table.get_bool("pseudowires", false);
-  if (options.tunnel) options.tunnel_senders = table.get_list("tunnel_senders", parse_prefix);
+  if (options.tunnel) {
+    options.tunnel_senders = table.get_list("tunnel_senders", parse_prefix);
+    if (options.tunnel_senders.empty()) {
+      table.reject_value("tunnel",
+                         "any host could add packets to this link; list the mirroring routers' "
+                         "addresses or prefixes in tunnel_senders");
+    }
+  }
   return options;
 }
 

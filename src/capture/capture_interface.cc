@@ -64,12 +64,6 @@ Result<std::unique_ptr<CaptureInterface>> CaptureInterface::open(const std::stri
   return interface;
 }
 
-bool CaptureInterface::strips_vlan_tags() const {
-  ethtool_value flags{.cmd = ETHTOOL_GFLAGS};
-  return query_interface(socket_, name_, SIOCETHTOOL, &flags) &&
-         (flags.data & ETH_FLAG_RXVLAN) != 0;
-}
-
 Result<> CaptureInterface::monitor_drops() {
   BIFROST_ASSIGN(drop_monitor_, InterfaceDropMonitor::open(index_));
   return {};

@@ -19,8 +19,6 @@ class CaptureInterface final : public RingSource {
   int get_hardware_type() const { return hardware_type_; }  // An ARPHRD_ value.
   // As of the last take_carrier_loss(). 0: none.
   uint32_t get_xdp_program_id() const { return monitor_->get_xdp_program_id(); }
-  // True if the NIC removes the outer VLAN tag before XDP runs.
-  bool strips_vlan_tags() const;
 
   void add_ring(std::unique_ptr<FrameRing> ring) { rings_.push_back(std::move(ring)); }
   // Adds a condition to check_interface().

@@ -7,6 +7,7 @@
 
 #include "common/recent_warnings.h"
 #include "packet/frame_format.h"
+#include "packet/link_headers.h"
 
 namespace bifrost {
 namespace {
@@ -14,15 +15,30 @@ namespace {
 // Lost frames are divided among the links and directions like the frames of about twice this time.
 constexpr Duration kRecentCountHalfLife = 250ms;
 
-// Returns 0 for a frame without a tag.
-uint16_t find_vlan_id(const Frame& frame) {
-  if (frame.stripped_vlan_id != 0) return frame.stripped_vlan_id;
-  if (!frame_format::is_vlan_tag(load_big_u16(&frame.bytes[12]))) return 0;
-  return load_big_u16(&frame.bytes[14]) & 0x0fff;
-}
+constexpr uint16_t kUnreadableVlanId = UINT16_MAX;
 
 bool has_ethernet_header(const Frame& frame) {
   return frame.link_type == LinkType::kEthernet && frame.bytes.size() >= 16;
+}
+
+// Returns 0 for a frame without a tag.
+uint16_t find_vlan_id(const Frame& frame) {
+  if (frame.stripped_vlan_id != 0) return frame.stripped_vlan_id;
+  if (!has_ethernet_header(frame)) return kUnreadableVlanId;
+  const uint16_t type = load_big_u16(&frame.bytes[12]);
+  if (frame_format::is_vlan_tag(type)) return load_big_u16(&frame.bytes[14]) & 0x0fff;
+  return find_outer_vlan_id(type, frame.bytes.subspan(frame_format::kEthernetHeaderSize))
+      .value_or(kUnreadableVlanId);
+}
+
+// Returns nullopt unless `frame` is untagged IPv4.
+std::optional<uint32_t> find_plain_ipv4_source(ByteSpan frame, LinkType link_type) {
+  constexpr size_t kSourceOffset = frame_format::kEthernetHeaderSize + 12;
+  if (link_type != LinkType::kEthernet || frame.size() < kSourceOffset + 4 ||
+      load_big_u16(&frame[12]) != frame_format::kEtherTypeIpv4) {
+    return std::nullopt;
+  }
+  return load_big_u32(&frame[kSourceOffset]);
 }
 
 // The lists are short, and std::find() unrolls for long ones.
@@ -109,6 +125,9 @@ FrameDispatcher::FrameDispatcher(std::string input_name, FrameOptions options, P
   }
   const size_t direction = find_direction(rule, frame, flags);
   if (direction == kDirections.size()) {
+    if (rule == DirectionRule::kVlan && find_vlan_id(frame) == kUnreadableVlanId) {
+      return skip_frames(SkipReason::kUnsupportedLinkType, 1);
+    }
     ++undirected_count_;
   } else if (flags.is_merged) [[unlikely]] {
     feed.skip_merged_frame(kDirections[direction]);
@@ -121,10 +140,10 @@ FrameDispatcher::FrameDispatcher(std::string input_name, FrameOptions options, P
                                                                 FrameFlags flags) {
   const bool is_split_by_vlan = options_.split_rule == SplitRule::kVlan;
   if (is_split_by_vlan && frame.has_sequence) track_sequence(frame.sequence);
-  if (is_split_by_vlan && frame.stripped_vlan_id == 0 && !has_ethernet_header(frame)) [[unlikely]] {
+  const uint32_t identifier = is_split_by_vlan ? find_vlan_id(frame) : frame.tunnel_id;
+  if (is_split_by_vlan && identifier == kUnreadableVlanId) [[unlikely]] {
     return skip_frames(flags.is_merged ? SkipReason::kMerged : SkipReason::kUnsupportedLinkType, 1);
   }
-  const uint32_t identifier = is_split_by_vlan ? find_vlan_id(frame) : frame.tunnel_id;
   const auto route = routes_.find(identifier);
   if (route == routes_.end()) [[unlikely]] {
     ++unmapped_count_;
@@ -155,6 +174,8 @@ FrameDispatcher::FrameDispatcher(std::string input_name, FrameOptions options, P
   const IpAddress source = packet->input.get_source();
   if (std::ranges::any_of(options_.tunnel_senders,
                           [&](const Prefix& sender) { return sender.contains(source); })) {
+    if (const auto address = find_plain_ipv4_source(outer_frame, link_type))
+      listed_senders_[*address % listed_senders_.size()] = address;
     return false;
   }
   unlisted_sender_ = source;
@@ -176,7 +197,9 @@ template <DirectionRule kRule, bool kHasTunnel, bool kIsSplit>
     Frame frame{{bytes.data(), bytes.size()}, link_type, flags.stripped_vlan_id};
     if constexpr (kHasTunnel) {
       std::optional<SkipReason> reason = decapsulate_frame(frame, tunnel);
-      if (checks_sender && reason != SkipReason::kNotIp &&
+      const auto sender = find_plain_ipv4_source(bytes, link_type);
+      const bool is_listed = sender && listed_senders_[*sender % listed_senders_.size()] == sender;
+      if (checks_sender && !is_listed && reason != SkipReason::kNotIp &&
           is_from_unlisted_sender(bytes, link_type)) {
         reason = SkipReason::kNotIp;
       }

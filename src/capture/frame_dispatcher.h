@@ -89,6 +89,8 @@ class FrameDispatcher {
   SkipReporter skips_;
   LinkFeed input_feed_;  // With a split rule, it has only the losses that concern every link.
   std::vector<uint64_t> local_macs_;
+  // A direct-mapped cache of the IPv4 addresses that `tunnel_senders` contains.
+  std::array<std::optional<uint32_t>, 64> listed_senders_;
 
   uint64_t route_version_ = 0;
   std::map<PacketSink*, SplitLink> links_;

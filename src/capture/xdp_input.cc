@@ -7,17 +7,21 @@
 #include "capture/packet_ring_group.h"
 #include "capture/ring_input.h"
 #include "capture/xdp_capture_program.h"
+#include "xdp/interface_ports.h"
 
 namespace bifrost {
 namespace {
 
 constexpr size_t kMinSentRingBytes = 1 << 20;
+constexpr Duration kVlanTagCheckInterval = 100ms;  // A check lists the ports over netlink.
 
 // What the threads of one input share.
 class XdpCapture {
  public:
-  XdpCapture(const XdpInputOptions& options, std::shared_ptr<XdpRingSet> rings, size_t thread_count)
+  XdpCapture(const XdpInputOptions& options, const Clock& clock, std::shared_ptr<XdpRingSet> rings,
+             size_t thread_count)
       : options_(options),
+        clock_(clock),
         rings_(std::move(rings)),
         program_(rings_, options.pin_directory, options.frames.tunnel.has_value(),
                  options.discards_frames),
@@ -43,9 +47,13 @@ class XdpCapture {
     if (thread_index == 0) BIFROST_TRY(interface->monitor_drops());
     if (is_router) BIFROST_TRY(sent_rings_.open_rings(thread_index, *interface, poll_set));
     for (auto& ring : rings_->create_views(thread_index)) interface->add_ring(std::move(ring));
-    interface->set_check([this, attachment = *attachment, &checked = *interface]() -> Result<> {
-      if (attachment->is_current(checked.get_xdp_program_id())) return check_vlan_tags(checked);
-      return make_error(ErrorCode::kUnavailable, "the XDP program was detached");
+    interface->set_check([this, attachment = *attachment, &checked = *interface,
+                          tag_check_time = clock_.now()]() mutable -> Result<> {
+      if (!attachment->is_current(checked.get_xdp_program_id()))
+        return make_error(ErrorCode::kUnavailable, "the XDP program was detached");
+      if (clock_.now() < tag_check_time + kVlanTagCheckInterval) return {};
+      tag_check_time = clock_.now();
+      return check_vlan_tags(checked);
     });
     return interface;
   }
@@ -56,13 +64,11 @@ class XdpCapture {
     const FrameOptions& frames = options_.frames;
     const bool needs_tags = !frames.tunnel && (frames.direction_rule == DirectionRule::kVlan ||
                                                frames.split_rule == SplitRule::kVlan);
-    if (!needs_tags || !interface.strips_vlan_tags()) return {};
-    return make_input_error(
-        "interface {0} strips VLAN tags before XDP; run `ethtool -K {0} rxvlan off`",
-        options_.interface_name);
+    return needs_tags ? check_vlan_tags_reach_xdp(interface.get_index()) : Result<>();
   }
 
   const XdpInputOptions options_;
+  const Clock& clock_;
   const std::shared_ptr<XdpRingSet> rings_;
   XdpCaptureProgram program_;
   PacketRingGroup sent_rings_;
@@ -73,7 +79,7 @@ class XdpCapture {
 Result<std::vector<std::unique_ptr<CaptureInput>>> create_xdp_inputs(
     const XdpInputOptions& options, const Clock& clock, std::span<PacketSink* const> sinks) {
   BIFROST_ASSIGN(auto rings, XdpRingSet::create(options.ring_bytes, sinks.size()));
-  const auto capture = std::make_shared<XdpCapture>(options, std::move(rings), sinks.size());
+  const auto capture = std::make_shared<XdpCapture>(options, clock, std::move(rings), sinks.size());
   FrameOptions frames = options.frames;
   if (frames.tunnel) frames.sequence_merger = std::make_shared<SequenceMerger>();
   std::vector<std::unique_ptr<CaptureInput>> inputs;

@@ -4,8 +4,8 @@
 // heap.
 #pragma once
 
-#include "dataplane/netlink_dump.h"
 #include "dataplane/nftables_ruleset.h"
+#include "xdp/netlink_dump.h"
 
 namespace bifrost {
 

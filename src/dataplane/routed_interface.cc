@@ -12,8 +12,8 @@
 #include <cstring>
 
 #include "common/files.h"
-#include "dataplane/netlink_dump.h"
 #include "dataplane/nftables_ruleset.h"
+#include "xdp/netlink_dump.h"
 
 namespace bifrost {
 namespace {
@@ -114,9 +114,13 @@ InboundHook choose_inbound_hook(const RoutedInterface& interface, const Interfac
   constexpr const char* kOffloadedFlows = "flows that are offloaded to a flowtable";
   const std::set<std::string> devices =
       interface.is_bridge ? stack.ports : std::set{interface.name};
-  InboundHook hook;
-  if (interface.is_bridge && !(is_sysctl_enabled("bridge/bridge-nf-call-iptables") &&
-                               is_sysctl_enabled("bridge/bridge-nf-call-ip6tables"))) {
+  // br_netfilter runs the prerouting hook when a port receives the packet.
+  const bool has_bridged_ipv4_hook =
+      interface.is_bridge && is_sysctl_enabled("bridge/bridge-nf-call-iptables");
+  const bool has_bridged_ipv6_hook =
+      interface.is_bridge && is_sysctl_enabled("bridge/bridge-nf-call-ip6tables");
+  InboundHook hook{.precedes_capture = has_bridged_ipv4_hook || has_bridged_ipv6_hook};
+  if (interface.is_bridge && !(has_bridged_ipv4_hook && has_bridged_ipv6_hook)) {
     hook.bypass = "bridged packets";
   } else if (is_offloaded(interface.name) || std::ranges::any_of(devices, is_offloaded)) {
     hook.bypass = kOffloadedFlows;
@@ -125,7 +129,7 @@ InboundHook choose_inbound_hook(const RoutedInterface& interface, const Interfac
     return parse_interface_name(name).has_value();
   };
   if (!hook.bypass.empty() && !stack.is_shared && std::ranges::all_of(devices, is_valid_name)) {
-    hook = {.ingress_devices = devices};
+    hook = {.ingress_devices = devices, .precedes_capture = interface.is_bridge};
   }
   if (is_offloaded(stack.vlan_parent)) hook.bypass = kOffloadedFlows;
   if (is_sysctl_enabled(fmt::format("mpls/conf/{}/input", interface.name))) {

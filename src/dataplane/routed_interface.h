@@ -45,6 +45,7 @@ Result<std::map<uint32_t, InterfaceStack>> list_interface_stacks();
 struct InboundHook {
   std::set<std::string> ingress_devices;  // Empty for the prerouting hook.
   std::string bypass;  // Names the packets that the interface can forward without the hook.
+  bool precedes_capture = false;  // It runs before the interface's packet sockets.
 };
 
 // Bridged and offloaded packets pass only an ingress hook, but that cannot tell which upper

@@ -4,7 +4,6 @@
 #include <bpf/libbpf.h>
 #include <endian.h>
 #include <libmnl/libmnl.h>
-#include <linux/ethtool.h>
 #include <linux/if_ether.h>
 #include <linux/if_link.h>
 #include <linux/pkt_sched.h>
@@ -16,8 +15,9 @@
 
 #include <algorithm>
 
-#include "dataplane/netlink_dump.h"
 #include "dataplane/xdp_rule_store.h"
+#include "xdp/interface_ports.h"
+#include "xdp/netlink_dump.h"
 #include "xdp/xdp_dispatcher.h"
 
 namespace bifrost {
@@ -133,14 +133,7 @@ Result<uint32_t> find_xdp_interface(const XdpLink& link, BpfHook hook) {
   if (request.ifr_hwaddr.sa_family != ARPHRD_ETHER) {
     return make_input_error("interface {} is not an Ethernet interface", name);
   }
-  ethtool_value flags{.cmd = ETHTOOL_GFLAGS};
-  request.ifr_data = reinterpret_cast<char*>(&flags);
-  if (hook == BpfHook::kXdp && link.vlan_id != 0 &&
-      ioctl(control.get(), SIOCETHTOOL, &request) == 0 && (flags.data & ETH_FLAG_RXVLAN) != 0) {
-    return make_input_error(
-        "interface {0} strips the tag of vlan_id {1} before XDP; run `ethtool -K {0} rxvlan off`",
-        name, link.vlan_id);
-  }
+  if (hook == BpfHook::kXdp && link.vlan_id != 0) BIFROST_TRY(check_vlan_tags_reach_xdp(index));
   return index;
 }
 
@@ -164,30 +157,6 @@ Result<std::set<uint32_t>> list_ingress_qdisc_interfaces() {
         }
       }));
   return interface_indexes;
-}
-
-Result<std::map<uint32_t, uint32_t>> list_port_masters(const std::set<uint32_t>& master_indexes) {
-  std::map<uint32_t, uint32_t> masters;
-  BIFROST_TRY(dump_netlink_objects(
-      NETLINK_ROUTE,
-      [](nlmsghdr* request) {
-        request->nlmsg_type = RTM_GETLINK;
-        mnl_nlmsg_put_extra_header(request, sizeof(ifinfomsg));
-        mnl_attr_put_u32(request, IFLA_EXT_MASK, RTEXT_FILTER_SKIP_STATS);
-      },
-      [&](const nlmsghdr* message) {
-        const uint32_t port = static_cast<ifinfomsg*>(mnl_nlmsg_get_payload(message))->ifi_index;
-        const auto read_master = [](const nlattr* attribute, void* output) {
-          if (mnl_attr_get_type(attribute) == IFLA_MASTER)
-            *static_cast<uint32_t*>(output) = mnl_attr_get_u32(attribute);
-          return MNL_CB_OK;
-        };
-        uint32_t master = 0;
-        mnl_attr_parse(message, sizeof(ifinfomsg), read_master, &master);
-        if (master_indexes.contains(master) && !master_indexes.contains(port))
-          masters[port] = master;
-      }));
-  return masters;
 }
 
 Result<> check_egress_hook(uint32_t interface_index,

@@ -15,10 +15,6 @@ Result<uint32_t> find_xdp_interface(const XdpLink& link, BpfHook hook);
 // Returns the indexes of the interfaces that have an ingress qdisc, which excludes a clsact qdisc.
 Result<std::set<uint32_t>> list_ingress_qdisc_interfaces();
 
-// Maps each port of the interfaces `master_indexes`, such as bonds, to its master's index. A port
-// that is itself one of them is left out.
-Result<std::map<uint32_t, uint32_t>> list_port_masters(const std::set<uint32_t>& master_indexes);
-
 // Fails if a qdisc or a tc filter of the interface prevents outbound rules. Attaches nothing.
 Result<> check_egress_hook(uint32_t interface_index,
                            const std::set<uint32_t>& ingress_qdisc_interfaces);

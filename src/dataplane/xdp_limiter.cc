@@ -5,6 +5,7 @@
 
 #include "common/metrics.h"
 #include "dataplane/xdp_rule_store.h"
+#include "xdp/interface_ports.h"
 
 namespace bifrost {
 namespace {

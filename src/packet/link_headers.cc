@@ -181,6 +181,32 @@ bool has_valid_ipv4_checksum(ByteSpan header) {
   return sum % UINT16_MAX == 0;
 }
 
+std::optional<uint16_t> find_outer_vlan_id(uint16_t type, ByteSpan payload) {
+  constexpr std::array kPortTags = {kEtherTypeVnTag, kEtherTypePortExtension,
+                                    kEtherTypeCiscoMetadata, kEtherTypeFabricPath};
+  // A VLAN tag inside one of these is not the link's.
+  constexpr std::array kPayloadTypes = {kEtherTypeIpv4,
+                                        kEtherTypeIpv6,
+                                        kEtherTypeMpls,
+                                        kEtherTypeMplsMulticast,
+                                        kEtherTypePppoeSession,
+                                        kEtherTypeJumboLlc,
+                                        kEtherTypeNsh,
+                                        kEtherTypeTransparentBridging,
+                                        kEtherTypeBackboneInstance};
+  while (std::ranges::count(kPortTags, type) > 0) {
+    const HeaderResult next = skip_link_header(type, payload);
+    if (!next) return std::nullopt;
+    type = next->type;
+    payload = payload.subspan(next->offset);
+  }
+  if (is_vlan_tag(type) && payload.size() >= 2) return load_big_u16(payload.data()) & 0x0fff;
+  const bool is_untagged = type <= kMaxIeee8023Length ||
+                           std::ranges::count(kPayloadTypes, type) > 0 ||
+                           std::ranges::count(kEtherTypesWithoutIp, type) > 0;
+  return is_untagged ? std::optional<uint16_t>(0) : std::nullopt;
+}
+
 IpPayloadResult remove_link_headers(uint16_t type, ByteSpan payload) {
   bool follows_mpls = false;
   // Every header has at least 4 bytes, so the loop ends.

@@ -19,6 +19,10 @@ using IpPayloadResult = tl::expected<IpPayload, SkipReason>;
 // `payload` follows the EtherType or IEEE 802.3 length `type`.
 IpPayloadResult remove_link_headers(uint16_t type, ByteSpan payload);
 
+// Returns the outer VLAN identifier, which a switch's port tags may precede, or 0 for a frame
+// without one. Returns nullopt if a truncated, encrypted or unknown header may hide it.
+std::optional<uint16_t> find_outer_vlan_id(uint16_t type, ByteSpan payload);
+
 bool has_valid_ipv4_checksum(ByteSpan header);
 
 struct TypedPayload {

@@ -1,1 +1,1 @@
-bifrost_add_module(xdp bifrost_common PkgConfig::bpf)
+bifrost_add_module(xdp bifrost_common PkgConfig::bpf PkgConfig::mnl)

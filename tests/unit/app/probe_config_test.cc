@@ -36,7 +36,8 @@ TEST(ProbeConfigTest, DetectsOffloadsUnlessTheKernelMarksThem) {
   EXPECT_EQ(get_offloads(stream + "offloads = 'on'"), OffloadState::kOn);
   EXPECT_FALSE(parse_probe_input(stream + "offloads = 'on'\ndetect_offloads = false"));
   EXPECT_EQ(get_offloads(live), OffloadState::kOff);
-  EXPECT_EQ(get_offloads(live + "tunnel = 'gre'"), OffloadState::kUnknown);
+  EXPECT_EQ(get_offloads(live + "tunnel = 'gre'\ntunnel_senders = ['192.0.2.1']"),
+            OffloadState::kUnknown);
 }
 
 TEST(ProbeConfigTest, DetectorThresholdNeedsPacketsOrBits) {
@@ -53,6 +54,17 @@ TEST(ProbeConfigTest, TunnelSendersNeedATunnel) {
       "direction = 'in'\ntype = 'af_packet'\ninterface = 'eth1'\ntunnel_senders = ['192.0.2.1']\n";
   EXPECT_FALSE(parse_probe_input(live));
   EXPECT_EQ(get_frame_options(parse_probe_input(live + "tunnel = 'gre'")).tunnel_senders.size(), 1);
+}
+
+TEST(ProbeConfigTest, TunnelNeedsItsSenders) {
+  const std::string live =
+      "direction = 'in'\ntype = 'af_packet'\ninterface = 'eth1'\ntunnel = 'vxlan'\n";
+  for (const std::string settings : {"", "tunnel_id = 2", "tunnel_senders = []"}) {
+    const auto config = parse_probe_input(live + settings);
+    ASSERT_FALSE(config) << settings;
+    EXPECT_NE(config.error().message.find("tunnel_senders"), std::string::npos);
+  }
+  EXPECT_TRUE(parse_probe_input(live + "tunnel_senders = ['0.0.0.0/0', '::/0']"));
 }
 
 TEST(ProbeConfigTest, AcceptsExactlyTheValidAndDisjointVlans) {
@@ -117,8 +129,8 @@ TEST(ProbeConfigTest, XdpInputHasAThreadAndDiscardsOnlyAMirrorsFrames) {
   EXPECT_FALSE(std::get<XdpInputOptions>(config.inputs[0].source).discards_frames);
   EXPECT_TRUE(parse_probe_input(input + "direction = 'in'\ndiscard_frames = true"));
   EXPECT_FALSE(parse_probe_input(input + "direction = 'host'\ndiscard_frames = true"));
-  EXPECT_FALSE(
-      parse_probe_input(input + "direction = 'in'\ntunnel = 'gre'\ndiscard_frames = true"));
+  EXPECT_FALSE(parse_probe_input(input + "direction = 'in'\ntunnel = 'gre'\ndiscard_frames = true\n"
+                                         "tunnel_senders = ['192.0.2.1']"));
   EXPECT_FALSE(parse_probe_input(input + "direction = 'in'\nthread_count = 0"));
 }
 

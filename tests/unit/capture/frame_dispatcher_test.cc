@@ -87,7 +87,7 @@ TEST(FrameDispatcher, TunnelIgnoresUnlistedSenders) {
   const auto sender = parse_packet(to_byte_span(mirrored), LinkType::kEthernet)->input.get_source();
   const RecordingSink sink =
       dispatch_all({.tunnel = TunnelOptions{}, .tunnel_senders = {make_prefix(sender, 32)}},
-                   {mirrored, foreign, foreign.substr(0, 60)});
+                   {mirrored, foreign, foreign, foreign.substr(0, 60)});
   EXPECT_THAT(sink.packets[wire::DIRECTION_IN], ElementsAre(build_digest_input(make_syn(1))));
   EXPECT_THAT(sink.gaps[wire::DIRECTION_IN], IsEmpty());
   EXPECT_THAT(list_recent_warnings(),
@@ -452,6 +452,29 @@ TEST_F(SplitDispatcherTest, UnreadableFrameIsAGapOfItsLinkOrElseOfAll) {
   EXPECT_EQ(links_[1].gaps[0].size(), 1);
   dispatch_interval({build_tagged_frame(2).substr(0, 13)});
   for (const RecordingSink& link : links_) EXPECT_EQ(link.gaps[0].size(), 1);
+}
+
+TEST_F(SplitDispatcherTest, FindsTheVlanBehindAPortTagAndReportsAnEncryptedOneAsAGap) {
+  const auto insert_header = [](const std::string& header) {
+    return build_tagged_frame(2, 7).insert(12, header);
+  };
+  const std::string vn_tag = encode_words({0x89260000, 0}).substr(0, 6);
+  const std::string port_extension_tag = encode_words({0x893f0000, 0x10000});
+  const std::string macsec_tag = encode_words({0x88e50c00, 1});
+  for (const FrameOptions& options : {FrameOptions{.split_rule = SplitRule::kVlan},
+                                      FrameOptions{.direction_rule = DirectionRule::kVlan,
+                                                   .vlan_ids = {{{2}, {}}},
+                                                   .split_rule = SplitRule::kVlan}}) {
+    open_input(options);
+    dispatch_interval({insert_header(vn_tag), insert_header(port_extension_tag),
+                       build_frame(make_syn(0)), insert_header(encode_words({0x08060001}))});
+    EXPECT_EQ(links_[1].packets[0], std::vector(2, build_digest_input(make_syn(7))));
+    for (const RecordingSink& link : links_) EXPECT_THAT(link.gaps[0], IsEmpty());
+    dispatch_interval({insert_header(macsec_tag)});
+    for (const RecordingSink& link : links_) EXPECT_EQ(link.gaps[0].size(), 1);
+  }
+  const FrameOptions by_vlan{DirectionRule::kVlan, {}, {{{2}, {3}}}};
+  EXPECT_EQ(dispatch_all(by_vlan, {insert_header(macsec_tag)}).gaps[0].size(), 1);
 }
 
 TEST_F(SplitDispatcherTest, NewRoutesApplyToTheNextFrameWithoutAGap) {

@@ -299,6 +299,17 @@ TEST_F(XdpLimiterTest, VlanLinkSparesTheTrunksOtherVlans) {
   }
 }
 
+// A bridge stands for a bond, whose driver the kernel may lack.
+TEST_F(XdpLimiterTest, VlanLinkIsRefusedWhileAPortStripsItsTags) {
+  run_script("ip link add trunk type bridge && ip link set edge master trunk");
+  const XdpLink link{"trunk", 7};
+  const Result<uint32_t> index = find_xdp_interface(link, BpfHook::kXdp);
+  ASSERT_FALSE(index);
+  EXPECT_THAT(index.error().message, HasSubstr("ethtool -K edge rxvlan off"));
+  run_script("ethtool -K edge rxvlan off");
+  EXPECT_TRUE(find_xdp_interface(link, BpfHook::kXdp));
+}
+
 TEST_F(XdpLimiterTest, RecoversFromADetachedProgramAndARecreatedInterface) {
   restart_limiter();
   const Rule rule = make_strict_rule();

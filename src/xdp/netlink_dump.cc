@@ -1,4 +1,4 @@
-#include "dataplane/netlink_dump.h"
+#include "xdp/netlink_dump.h"
 
 #include <libmnl/libmnl.h>
 
