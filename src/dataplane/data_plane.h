@@ -21,7 +21,7 @@ struct DataPlaneTraits {
   RuleFeatures features = 0;  // A rule that needs any other is refused, never widened.
   // How much of the enforcer's `max_rules` the rule for a filter uses. Null: 1.
   std::function<size_t(const TrafficFilter&)> get_rule_cost;
-  // The directions in which a rule drops packets before a probe on the router can count them.
+  // The directions in which every rule hides its drops; see DataPlane::hides_drops().
   std::set<Direction> hidden_drop_directions;
   RuleScopes scopes;  // Only for a router-wide back end.
 };
@@ -57,6 +57,10 @@ class DataPlane {
   virtual std::optional<std::vector<LinkId>> list_links() const { return std::nullopt; }
   // Names the matching packets that may bypass the rule for `match`. Empty if none can.
   virtual std::string describe_bypass(const RuleMatch& /*match*/) const { return {}; }
+  // True if the rule for `match` drops packets before a probe on the router can count them.
+  virtual bool hides_drops(const RuleMatch& match) const {
+    return get_traits().hidden_drop_directions.contains(match.direction);
+  }
 
   // Replaces the rule with the same match without a gap.
   virtual void set_rule(const Rule& rule, Callback on_done) = 0;

@@ -99,6 +99,7 @@ bool NftablesDataPlane::select_inbound_hook(const LinkId& link, const RoutedInte
     inbound_bypasses_[link] =
         fmt::format("{} bypass the inbound rules of interface {}", hook.bypass, interface.name);
   }
+  if (hook.precedes_capture) hidden_drop_links_.insert(link);
   const auto previous = config_.ingress_devices.extract(link);
   if (!hook.ingress_devices.empty()) config_.ingress_devices[link] = hook.ingress_devices;
   return previous ? previous.mapped() != hook.ingress_devices : !hook.ingress_devices.empty();
@@ -121,6 +122,7 @@ std::set<LinkDirection> NftablesDataPlane::resolve_interfaces() {
   // A kernel without flowtables refuses the request.
   const auto flowtable_interfaces = list_flowtable_interfaces().value_or(std::set<std::string>());
   inbound_bypasses_.clear();
+  hidden_drop_links_.clear();
   for (const auto& [link, interface] : current_interfaces) {
     std::string& name = config_.interfaces.at(link);
     const bool is_renamed = interface && interfaces_.contains(link) && interface->name != name;

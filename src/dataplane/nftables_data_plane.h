@@ -30,6 +30,9 @@ class NftablesDataPlane final : public DataPlane {
   void start(AvailabilityHandler on_change) override;
   std::vector<std::string> list_warnings() const override;
   std::string describe_bypass(const RuleMatch& match) const override;
+  bool hides_drops(const RuleMatch& match) const override {
+    return DataPlane::hides_drops(match) || hidden_drop_links_.contains(match.link);
+  }
   std::optional<std::vector<LinkId>> list_links() const override {
     return list_link_ids(reloaded_interfaces_.value_or(configured_interfaces_));
   }
@@ -77,6 +80,7 @@ class NftablesDataPlane final : public DataPlane {
   std::vector<Operation> operations_;  // The running ones come first.
   std::map<LinkId, Result<RoutedInterface>> interfaces_;  // At the last listing.
   std::map<LinkId, std::string> inbound_bypasses_;        // Likewise.
+  std::set<LinkId> hidden_drop_links_;                    // Likewise.
   std::map<std::string, uint64_t> table_handles_;         // Likewise.
   DropCounts ended_drop_counts_;                          // Likewise.
   std::set<LinkDirection> stale_links_;  // Until a listing has deleted their rules.

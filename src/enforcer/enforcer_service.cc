@@ -501,7 +501,7 @@ std::optional<wire::LeaseStatus> EnforcerService::find_status(const std::string&
   const bool is_confirmed =
       traits_.confirms_rules && (bypass.empty() || rule->dropped_packet_count.value_or(0) > 0);
   status->set_state(is_confirmed ? wire::LEASE_STATE_ACTIVE : wire::LEASE_STATE_ANNOUNCED);
-  if (traits_.hidden_drop_directions.contains(match.direction)) {
+  if (synchronizer_.hides_drops(match)) {
     wire::HiddenDrops& drops = *status->mutable_hidden_drops();
     if (const auto pps = synchronizer_.find_drop_pps(match)) drops.set_rate_pps(*pps);
   }

@@ -159,9 +159,8 @@ std::optional<uint64_t> RuleSynchronizer::take_final_drop_count(const RuleMatch&
 void RuleSynchronizer::measure_drop_rates() {
   std::erase_if(drop_rates_,
                 [&](const auto& entry) { return !installed_rules_.contains(entry.first); });
-  const std::set<Direction> directions = data_plane_.get_traits().hidden_drop_directions;
   for (const auto& [match, rule] : installed_rules_) {
-    if (!directions.contains(match.direction) || !rule.dropped_packet_count) continue;
+    if (!rule.dropped_packet_count || !hides_drops(match)) continue;
     DropRate current{*rule.dropped_packet_count, loop_.now()};
     DropRate& previous = drop_rates_.try_emplace(match, current).first->second;
     if (current.time < previous.time + kMinDropRateInterval) continue;

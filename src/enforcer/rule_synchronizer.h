@@ -53,6 +53,7 @@ class RuleSynchronizer {
   std::string describe_bypass(const RuleMatch& match) const {
     return data_plane_.describe_bypass(match);
   }
+  bool hides_drops(const RuleMatch& match) const { return data_plane_.hides_drops(match); }
   // Absent until the counter of the installed rule has been read after a long enough interval.
   std::optional<double> find_drop_pps(const RuleMatch& match) const;
   bool is_in_flight(const RuleMatch& match) const { return in_flight_matches_.contains(match); }

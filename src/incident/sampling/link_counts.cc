@@ -238,9 +238,11 @@ LinkCounts::HidingRules LinkCounts::estimate_hidden_drops(Asn asn,
         kMaxPassedRateError * count->offered_pps >= limit.rate_pps() ||
         (limit.rate_bps() > 0 &&
          kMaxPassedRateError * count->offered_pps * count->bits_per_packet >= limit.rate_bps());
-    const bool is_hiding = dropped_pps > 0 &&
-                           !(has_excess && lease.hidden_drops().has_rate_pps()) &&
-                           rule.excess_time < member.time - kRetentionWindow;
+    // A probe counts either what the rule passes or that plus the drops. The nearer sum applies.
+    const bool includes_drops = lease.hidden_drops().has_rate_pps() &&
+                                (has_excess || count->offered_pps > passed_pps + dropped_pps / 2);
+    const bool is_hiding =
+        dropped_pps > 0 && !includes_drops && rule.excess_time < member.time - kRetentionWindow;
     rule.hidden_pps = is_hiding ? std::min(dropped_pps, kMaxRuleRate.pps) : 0;
   }
   // A drop rate outlasts its flood. A wider rule may drop most of what a narrower one passes.

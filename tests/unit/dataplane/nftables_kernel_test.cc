@@ -569,10 +569,12 @@ TEST_P(NftablesKernelTest, LimitsBridgedPacketsUnlessTheBridgeHasOtherLinks) {
     }
     EXPECT_EQ(restart_data_plane().at(0).dropped_packet_count, 2 * kBurstSize);
     EXPECT_THAT(data_plane_->list_warnings(), testing::IsEmpty());
+    EXPECT_TRUE(data_plane_->hides_drops(rule.match));
   }
   ASSERT_TRUE(KernelRouter::run_command("ip link add tenant link switch type macvlan"));
   config_.interfaces[{"tenant"}] = "tenant";
   restart_data_plane();
+  EXPECT_FALSE(data_plane_->hides_drops(rule.match));
   EXPECT_THAT(data_plane_->describe_bypass(rule.match), testing::StartsWith("bridged packets"));
   EXPECT_EQ(data_plane_->list_warnings().size(), 1);
 }

@@ -72,6 +72,20 @@ TEST_P(HiddenDropsTest, NewOverlappingRulesDoNotExceedTheProbesPeak) {
   EXPECT_NEAR(get_view().peak_rate.value().pps, 3100, 400);
 }
 
+TEST_P(HiddenDropsTest, FloodSlightlyAboveItsLimitCountsTheDropsOnce) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  Alert alert = make_alert();
+  alert.tolerated_rate = PacketRate{1400};
+  open_incident(alert);
+  run_for(15s);
+  ASSERT_EQ(get_limited_links(), Names{"c-edge"});
+  for (int step = 0; step < 6; ++step) {
+    run_for(5s);
+    EXPECT_NEAR(get_view().findings.offered_pps(), 2000, 200) << "step " << step;
+  }
+}
+
 TEST_P(HiddenDropsTest, RatesAndSharesIncludeTheDropsOnce) {
   start_alliance();
   Flow& large_flood = add_flow(kFromC, 1500);
