@@ -15,7 +15,7 @@ rule's samples down to its rate. A driver inherits the confirmed links.
 **Cost:** A limit may last 60 s and one active timeout longer after a restart or a silence. If a flood ends and its exporter then sends nothing, the limit lasts 10 minutes.
 
 **Open:** A link of whose flood under 3% reaches the victim is not named, because one lookup has 512 headers and needs 16 matches. Matches would have to add up over several lookups,
-which changes the false match bound. That was not attempted. A sub-agent that stopped before the manager started is not noticed.
+which changes the false match bound. That was not attempted, but [the common cause is fixed](bug-router-wide-rule-hides-sampled-entry.md). A sub-agent that stopped before the manager started is not noticed.
 
 **Tests:** `ExporterBehaviorTest` from `RateIsNeverZeroWhileAnExporterFallsSilent` on, `OrderedSampledLimitTest`, `SampledLinkTest.NewDriverLimitsNoOutboundLinkBehindALimitedSampledLink`,
 and `KnownIssueLinkWhoseFloodIsMostlyDroppedIsNotNamed`.

@@ -19,11 +19,11 @@ struct FlowLinkEvidence {
   DirectedLink link;
   TimePoint query_time;
   Confirmation confirmation;
-  // With EVIDENCE_GRADE_SAMPLED, only those that `victim_link` matched. The weights are the rates
-  // that reached the victim, and 0 where that is unknown.
+  // With EVIDENCE_GRADE_SAMPLED, only those that `victim_link` matched or that a confirmed link's
+  // router-wide rule drops. The weights are the rates that reached the victim, or 0 if unknown.
   WeightedSamples headers;
   bool is_synthetic = false;
-  // The rest is set with EVIDENCE_GRADE_SAMPLED.
+  // The rest is set if `victim_link` matched all of `headers`.
   std::shared_ptr<const HeaderLookup> lookup;
   DirectedLink victim_link;
   std::vector<uint64_t> input_hashes;  // One per header.

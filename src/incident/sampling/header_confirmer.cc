@@ -22,7 +22,54 @@ struct HeaderRange {
   size_t end = 0;
   double offered_pps = 0;
   bool is_synthetic = false;
+  std::vector<TrafficFilter> shared_rules;  // See list_shared_rules().
 };
+
+// Returns the router-wide rules that apply to `link` although only other, confirmed links have
+// their leases.
+std::vector<TrafficFilter> list_shared_rules(const DirectedLink& link,
+                                             const wire::EnforcementReport& report,
+                                             const std::set<DirectedLink>& confirmed_links) {
+  std::set<TrafficFilter> rules;
+  std::vector<TrafficFilter> own_rules;
+  for (const wire::LeaseStatus& lease : report.leases()) {
+    const auto rule = from_wire(lease.limit().filter());
+    if (!rule || (lease.state() != wire::LEASE_STATE_ACTIVE &&
+                  lease.state() != wire::LEASE_STATE_ANNOUNCED)) {
+      continue;
+    }
+    const DirectedLink leased_link{link.asn, LinkId{lease.limit().link()},
+                                   lease.limit().direction()};
+    if (leased_link == link) own_rules.push_back(*rule);
+    if (confirmed_links.contains(leased_link) &&
+        std::ranges::count(lease.other_affected_links(), link.id.value) > 0) {
+      rules.insert(*rule);
+    }
+  }
+  for (const TrafficFilter& rule : own_rules) rules.erase(rule);
+  return {rules.begin(), rules.end()};
+}
+
+// A shared rule drops the headers that would confirm the link. Its member has already proved that
+// it carries that flood, and which link does so is always the member's word. Appends the headers
+// of such rules to `indexes`, which has the matched ones in order.
+bool add_dropped_headers(const WeightedSamples& headers, const HeaderRange& range,
+                         std::vector<size_t>& indexes) {
+  std::vector<size_t> dropped_indexes;
+  for (size_t index = range.begin; index < range.end; ++index) {
+    const auto matches_header = [&](const TrafficFilter& rule) {
+      return rule.matches_with_ttl(headers.samples[index].input,
+                                   headers.details[index].ttl.value_or(0));
+    };
+    if (std::ranges::any_of(range.shared_rules, matches_header) &&
+        !std::ranges::binary_search(indexes, index)) {
+      dropped_indexes.push_back(index);
+    }
+  }
+  if (dropped_indexes.size() < kMinGroupSampleCount) return false;
+  indexes.insert(indexes.end(), dropped_indexes.begin(), dropped_indexes.end());
+  return true;
+}
 
 // Headers show no path, so what other members send to an IXP must not name a port there. Their
 // peaks count, because the port's headers and rate may precede those members' limits.
@@ -113,7 +160,13 @@ void HeaderConfirmer::record_outcome(const RoundOutcome& outcome) {
           result.headers().ages_ms_size() * std::max<size_t>(member_share, 1) / header_count);
     }
   }
-  for (const HeaderRange& range : batch->ranges) evidence_.pending_members.insert(range.link.asn);
+  for (HeaderRange& range : batch->ranges) {
+    evidence_.pending_members.insert(range.link.asn);
+    if (const auto report = outcome.reports.find(range.link.asn);
+        report != outcome.reports.end() && !range.is_synthetic) {
+      range.shared_rules = list_shared_rules(range.link, report->second, evidence_.confirmed_links);
+    }
+  }
   labeller_.label_samples(
       std::move(batch->headers), batch->filter.destination,
       guard_.wrap_callback([this, batch](WeightedSamples headers) {
@@ -196,20 +249,27 @@ void HeaderConfirmer::finish_lookup(const Batch& batch) {
                               .query_time = batch.query_time,
                               .confirmation = {.grade = wire::EVIDENCE_GRADE_FLOW},
                               .is_synthetic = range.is_synthetic};
-    std::vector<size_t> indexes(range.end - range.begin);
-    std::iota(indexes.begin(), indexes.end(), range.begin);
+    std::vector<size_t> indexes;
     if (lookup && !range.is_synthetic) confirm_range(lookup, range, evidence, indexes);
-    // Nobody here can check another member's unconfirmed report.
-    if (!evidence.lookup &&
-        (range.link.asn != batch.local_asn || indexes.size() < kMinGroupSampleCount)) {
-      continue;
+    const size_t matched_count = indexes.size();
+    if (add_dropped_headers(batch.headers, range, indexes)) {
+      evidence.confirmation.grade = wire::EVIDENCE_GRADE_SAMPLED;
+      evidence.lookup = nullptr;
     }
-    if (evidence.lookup && evidence_.confirmed_links.size() < kMaxLookedUpHeaderCount)
+    if (indexes.empty()) {
+      // Nobody here can check another member's unconfirmed report.
+      if (range.link.asn != batch.local_asn || range.end - range.begin < kMinGroupSampleCount)
+        continue;
+      indexes.resize(range.end - range.begin);
+      std::iota(indexes.begin(), indexes.end(), range.begin);
+    } else if (evidence_.confirmed_links.size() < kMaxLookedUpHeaderCount) {
       evidence_.confirmed_links.insert(range.link);
+    }
     evidence.headers.widen_errors(batch.headers);
     for (const size_t index : indexes) {
       SampleDetail detail = batch.headers.details[index];
-      detail.weight = evidence.lookup ? range.offered_pps / double(range.end - range.begin) : 0;
+      const bool is_matched = evidence.headers.samples.size() < matched_count;
+      detail.weight = is_matched ? range.offered_pps / double(range.end - range.begin) : 0;
       evidence.headers.add_sample(batch.headers.samples[index], detail);
     }
     evidence_.links.insert(position, std::move(evidence));

@@ -346,7 +346,33 @@ TEST_F(SampledLinkTest, NewDriverLimitsNoOutboundLinkBehindALimitedSampledLink) 
   EXPECT_EQ(get_links(get_view(1).findings.ingress()), Names{"d-edge"});
 }
 
-// As behind a router-wide rule, 0.6% of the link's flood reaches the victim.
+TEST_F(SampledLinkTest, FloodThatMovesBehindARouterWideRuleIsNamedAndStaysLimited) {
+  add_sampled_link("d-edge");
+  add_sampled_link("d-edge2");
+  data_plane_traits_['d'] = {.is_router_wide = true, .features = kAllRuleFeatures};
+  opt_in('d');
+  Path other_path = kFromD;
+  other_path.front() = "d-edge2";
+  add_clients(other_path, 500);
+  Flow& flood = start_flood(kFromD);
+  run_for(20s);
+  ASSERT_EQ(get_named_links(), Names{"d-edge"});
+  flood.pps = 0;
+  Flow& moved_flood = add_flow(other_path, 20'000);
+  moved_flood.spec.headers.tcp_window = 512;
+  run_for(10s);
+  EXPECT_EQ(get_named_links(), (Names{"d-edge", "d-edge2"}));
+  for (int step = 0; step < 80; ++step) {
+    run_for(1s);
+    ASSERT_FALSE(get_rules().empty()) << "step " << step;
+  }
+  EXPECT_NEAR(get_view().findings.offered_pps(), 20'000, 4000);
+  moved_flood.pps = 0;
+  run_for(80s);
+  EXPECT_THAT(get_rules(), IsEmpty());
+}
+
+// As behind another victim's rule or a full link, 0.6% of the link's flood reaches the victim.
 TEST_F(SampledLinkTest, KnownIssueLinkWhoseFloodIsMostlyDroppedIsNotNamed) {
   add_sampled_link("d-edge");
   add_flow({"d-edge", "d-edge2"}, 8000).spec.headers.tcp_window = 512;
