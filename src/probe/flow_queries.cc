@@ -1,6 +1,25 @@
 #include "probe/flow_queries.h"
 
 namespace bifrost {
+namespace {
+
+// `quoted_flow` is 0 unless `received` is an ICMP error with a quote.
+FlowMatch find_recorded_match(const Recording& recording, const Sample& received,
+                              FlowKey quoted_flow) {
+  const auto find_match = [&](const FlowTable& table) {
+    return quoted_flow != 0 ? table.find_quoted_match(quoted_flow, received.time)
+                            : table.find_match(received);
+  };
+  const FlowMatch match = find_match(recording.flow_table);
+  if (!match.is_forgotten || !recording.incident_flow_table) return match;
+  const FlowTable* table = recording.incident_flow_table->find_table(received);
+  if (table == nullptr) return match;
+  const FlowMatch other = find_match(*table);
+  return {std::max(match.role, other.role), std::max(match.sent_pps, other.sent_pps),
+          other.is_forgotten};
+}
+
+}  // namespace
 
 std::vector<FlowMatch> match_flows(RecorderGroup& recorders, Direction direction,
                                    std::span<const Sample> received,
@@ -10,13 +29,10 @@ std::vector<FlowMatch> match_flows(RecorderGroup& recorders, Direction direction
   std::vector<FlowMatch> matches(received.size());
   for (size_t start = 0; start < received.size(); start += kChunkSize) {
     recorders.visit_recordings(direction, [&](const Recording& recording) {
-      const FlowTable& table = recording.flow_table;
-      if (table.get_entry_count() == 0) return;
+      if (recording.flow_table.get_entry_count() == 0) return;
       for (size_t index = start; index < std::min(received.size(), start + kChunkSize); ++index) {
-        const bool has_quote = !quoted_flows.empty() && quoted_flows[index] != 0;
-        matches[index].merge(
-            has_quote ? table.find_quoted_match(quoted_flows[index], received[index].time)
-                      : table.find_match(received[index]));
+        matches[index].merge(find_recorded_match(recording, received[index],
+                                                 quoted_flows.empty() ? 0 : quoted_flows[index]));
       }
     });
   }

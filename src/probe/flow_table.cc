@@ -414,6 +414,14 @@ bool FlowTable::count_answers(const AddressRange& range,
   return may_have_sent;
 }
 
+bool FlowTable::is_overloaded(TimePoint now) const {
+  constexpr Duration kMaxRoundSampleAge = 3s;
+  const std::array partitions = {&requests_, &connections_, &sessions_, &answers_};
+  return std::ranges::any_of(partitions, [&](const FlowPartition* partition) {
+    return partition->has_forgotten(now) || partition->has_forgotten(now - kMaxRoundSampleAge);
+  });
+}
+
 size_t FlowTable::get_entry_count() const {
   return requests_.get_entry_count() + connections_.get_entry_count() +
          sessions_.get_entry_count() + answers_.get_entry_count();

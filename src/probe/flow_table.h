@@ -124,6 +124,8 @@ class FlowTable {
   // false if none of them has sent anything.
   bool count_answers(const AddressRange& range, std::map<TimePoint, AnswerCounts>& counts) const;
   size_t get_entry_count() const;
+  // True if the samples of a round that starts at `now` may be forgotten.
+  bool is_overloaded(TimePoint now) const;
 
  private:
   struct HostSecond {

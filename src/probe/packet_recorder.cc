@@ -54,6 +54,8 @@ void PacketRecorder::sample_packets(const PacketBatch& batch, Recording& recordi
     recording.handshake_recorder.add_packets(batch, columns, now, max_read_delay_ms);
     recording.flow_table.add_packets(batch, columns, recording.handshake_recorder.get_servers(),
                                      now);
+    if (recording.incident_flow_table)
+      recording.incident_flow_table->add_packets(batch, columns, now);
   }
 }
 

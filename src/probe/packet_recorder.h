@@ -15,6 +15,7 @@
 #include "probe/flow_table.h"
 #include "probe/handshake_recorder.h"
 #include "probe/host_counter.h"
+#include "probe/incident_flow_table.h"
 #include "probe/peer_recorder.h"
 #include "probe/rate_sample.h"
 #include "probe/sample_ring.h"
@@ -42,6 +43,7 @@ struct Recording {
   std::optional<TimePoint> counted_through;
   std::unique_ptr<PeerRecorder> peer_recorder;      // Only inbound on an IXP port.
   std::unique_ptr<SourceRecorder> source_recorder;  // Only while a source-keyed filter is watched.
+  std::unique_ptr<IncidentFlowTable> incident_flow_table;  // Once `flow_table` is overloaded.
 };
 
 struct InputProgress {

@@ -1,5 +1,7 @@
 #include "probe/packet_sampler.h"
 
+#include <ranges>
+
 #include "common/expiry.h"
 #include "common/protocol_limits.h"
 
@@ -43,6 +45,7 @@ bool PacketSampler::is_own_prefix(const Prefix& destination) const {
 void PacketSampler::start_slice() {
   const TimePoint now = loop_.now();
   const Duration duration = now - std::exchange(slice_start_, now);
+  erase_expired_entries(incident_hosts_, now, min_host_expiry_);
   size_t expired_count = 0;
   for (const Direction direction : kDirections) {
     expired_count +=
@@ -50,6 +53,7 @@ void PacketSampler::start_slice() {
     std::vector<RetainedSample> samples;
     recorders_.visit_recordings(direction, [&](Recording& recording) {
       recording.flow_table.remove_flows_before(now - retention_);
+      update_incident_flow_table(recording, now);
       std::vector<RetainedSample> slice = recording.sample_ring.take_slice();
       if (samples.empty()) return samples.swap(slice);
       samples.insert(samples.end(), slice.begin(), slice.end());
@@ -60,6 +64,15 @@ void PacketSampler::start_slice() {
   }
   if (expired_count > 0) update_destinations();
   handshakes_.update_trackers();
+}
+
+void PacketSampler::update_incident_flow_table(Recording& recording, TimePoint now) {
+  std::unique_ptr<IncidentFlowTable>& table = recording.incident_flow_table;
+  if (incident_hosts_.empty()) return table.reset();
+  if (!table && !recording.flow_table.is_overloaded(now)) return;
+  if (!table) table = std::make_unique<IncidentFlowTable>(loop_.generate_random());
+  const auto hosts = incident_hosts_ | std::views::keys;
+  table->update_hosts(std::vector(hosts.begin(), hosts.end()), now, now - retention_);
 }
 
 bool PacketSampler::has_recent_samples() const {
@@ -109,9 +122,14 @@ Result<> PacketSampler::draw_samples(SampleQuery query, Callback on_done) {
   }
   RequestedPrefix& prefix = prefixes[query.filter.destination];
   prefix.expiry = loop_.now() + kRequestedPrefixLifetime;
-  if (!query.is_passive)
-    incident_samplers_[query.direction].request_destination(query.filter.destination,
-                                                            prefix.expiry);
+  if (!query.is_passive) {
+    const Prefix& destination = query.filter.destination;
+    incident_samplers_[query.direction].request_destination(destination, prefix.expiry);
+    if (incident_hosts_.contains(destination) ||
+        (incident_hosts_.size() < kMaxRequestedPrefixCount && is_own_prefix(destination))) {
+      incident_hosts_[destination].expiry = prefix.expiry;
+    }
+  }
   if (is_new && !(samples_own_prefixes_ && is_own_prefix(query.filter.destination))) {
     update_destinations();
   }

@@ -97,6 +97,7 @@ class PacketSampler final : public SampleProvider {
     TimePoint last_reference_time;
   };
 
+  void update_incident_flow_table(Recording& recording, TimePoint now);
   void poll_query(std::list<PendingQuery>::iterator pending);
 
   EventLoop& loop_;
@@ -114,6 +115,8 @@ class PacketSampler final : public SampleProvider {
       IncidentSampler(recorders_, wire::DIRECTION_OUT)};
   std::array<std::map<Prefix, RequestedPrefix>, 2> requested_prefixes_;
   std::array<TimePoint, 2> min_prefix_expiries_;
+  std::map<Prefix, RequestedPrefix> incident_hosts_;  // The own prefixes with an incident.
+  TimePoint min_host_expiry_;
   std::list<PendingQuery> pending_queries_;
 };
 

@@ -101,20 +101,32 @@ void remove_samples_with_flows(WeightedSamples& samples) {
 }
 
 // A LAG's missing probe may have the proof of any sample. With `is_sampled`, the samples passed the
-// other probes, so that requires an asymmetric hash. Those then prove a part of the same service.
+// other probes, so that requires an asymmetric hash. Those then prove a part of the same service,
+// unless a few flows have most of its packets.
 void mark_missing_proofs(std::span<const Sample> samples, bool is_sampled,
                          std::span<FlowMatch> matches) {
   constexpr double kMinProvenFraction = 0.2;
+  constexpr size_t kMaxLargeFlowCount = 64;
+  constexpr size_t kMinLargeFlowSampleCount = 3;
+  const auto get_flow = [&](size_t index) {
+    return get_flow_key(samples[index].input, FlowDirection::kReceived);
+  };
   const auto get_service = [&](size_t index) {
     return std::pair(get_vector_mask(samples[index].input), samples[index].input.get_source_port());
   };
   std::map<decltype(get_service(0)), double> excess_proof_counts;
+  std::map<FlowKey, size_t> flow_sample_counts;
   for (size_t index = 0; index < samples.size(); ++index) {
+    ++flow_sample_counts[get_flow(index)];
     const bool is_proven = matches[index].role > wire::FLOW_ROLE_SERVER;
     excess_proof_counts[get_service(index)] += (is_proven ? 1 : 0) - kMinProvenFraction;
   }
-  for (size_t index = 0; index < samples.size(); ++index)
-    matches[index].is_forgotten |= !is_sampled || excess_proof_counts[get_service(index)] > 0;
+  const size_t large_flow_sample_count =
+      std::max(samples.size() / kMaxLargeFlowCount, kMinLargeFlowSampleCount);
+  for (size_t index = 0; index < samples.size(); ++index) {
+    matches[index].is_forgotten |= !is_sampled || excess_proof_counts[get_service(index)] > 0 ||
+                                   flow_sample_counts[get_flow(index)] >= large_flow_sample_count;
+  }
 }
 
 }  // namespace

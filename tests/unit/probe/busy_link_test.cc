@@ -132,6 +132,29 @@ TEST_F(BusyLinkTest, EvictedFlowIsReportedAsForgotten) {
   EXPECT_EQ(match, FlowMatch{.is_forgotten = true});
 }
 
+TEST_F(BusyLinkTest, HostWithAnIncidentKeepsItsFlowsBesideAFullTable) {
+  look_up_past_reply(1e6, 1s);
+  const auto look_up_reply = [&](const PacketSpec& sent) {
+    run_input(1s);
+    const Sample reply{build_digest_input(make_ack(sent)), loop_.now() - 1s};
+    wire::SampleRequest request;
+    request.set_before_ns(loop_.now().time_since_epoch().count());
+    *request.mutable_flow_lookup()->mutable_samples() =
+        encode_sample_batch(std::array{reply}, loop_.now(), 0s, 0s);
+    return decode_flow_matches(call_sampler(request).flow_matches().at(kIn), 1).value().front();
+  };
+  PacketSpec sent = make_spec("203.0.0.0", wire::VECTOR_TCP_ACK);
+  sent.source = *parse_address(kVictim);
+  call_sampler(make_sample_request(make_filter(kVictim), 1s));
+  EXPECT_EQ(look_up_reply(sent), FlowMatch{.is_forgotten = true});
+  run_input(2s);
+  EXPECT_EQ(look_up_reply(sent), FlowMatch{});
+  record_samples(std::array{Sample{build_digest_input(sent)}}, kIn);
+  EXPECT_EQ(look_up_reply(sent), FlowMatch{wire::FLOW_ROLE_CONNECTED});
+  sent.source = *parse_address("198.18.0.9");
+  EXPECT_EQ(look_up_reply(sent), FlowMatch{.is_forgotten = true});
+}
+
 TEST_F(BusyLinkTest, HostWithAnIncidentHasItsOwnSampleBudget) {
   add_initial_flow(make_neighbors(100'000));
   add_initial_flow({make_spec(kVictim, wire::VECTOR_UDP), 20'000});

@@ -1,6 +1,5 @@
 #include "incident/sampling/victim_monitor.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "packet/packet_builder.h"
@@ -47,9 +46,10 @@ class VictimMonitorTest : public testing::Test, private ProbeClient {
 
   // Both links sample the same ACKs. A LAG without one of its probes delivers them, and has the
   // flows of the first `proven_count`.
-  void serve_acks_on_partial_lag(size_t proven_count) {
-    edit_response_ = [this, proven_count](const LinkId& link, const wire::SampleRequest& request,
-                                          wire::SampleResponse& response) {
+  void serve_acks_on_partial_lag(size_t proven_count, size_t flow_count = kAckCount) {
+    edit_response_ = [this, proven_count, flow_count](const LinkId& link,
+                                                      const wire::SampleRequest& request,
+                                                      wire::SampleResponse& response) {
       if (link.value == "victim") response.mutable_rates()->set_missing_probe_count(1);
       if (request.has_flow_lookup()) {
         std::vector<FlowMatch> matches(proven_count, {.role = wire::FLOW_ROLE_CONNECTED});
@@ -65,8 +65,9 @@ class VictimMonitorTest : public testing::Test, private ProbeClient {
       }
       if (response.offered_count() == 0) return;
       std::vector<Sample> acks;
-      for (uint16_t port = 1; port <= kAckCount; ++port) {
-        PacketSpec spec{.destination_port = port};
+      for (uint32_t index = 0; index < kAckCount; ++index) {
+        PacketSpec spec{.identification = index,
+                        .destination_port = uint16_t(1 + index % flow_count)};
         apply_vector(wire::VECTOR_TCP_ACK, spec);
         acks.push_back({build_digest_input(spec), get_time() - 100ms});
       }
@@ -164,10 +165,11 @@ TEST_F(VictimMonitorTest, PartlyProvenServiceOnALagWithAMissingProbeHasNoUnprove
 }
 
 // An asymmetric hash puts all requests on the missing probe's member, and the replies on another.
-TEST_F(VictimMonitorTest, KnownIssueDownloadWhoseRequestsAllPassAMissingLagProbeIsUnproven) {
-  serve_acks_on_partial_lag(0);
-  const size_t unproven_count = count_unproven_samples();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unproven_count, 0), "unproven_count");
+TEST_F(VictimMonitorTest, DownloadWhoseRequestsAllPassAMissingLagProbeIsNotUnproven) {
+  for (const size_t flow_count : {1, 2, 5}) {
+    serve_acks_on_partial_lag(0, flow_count);
+    EXPECT_EQ(count_unproven_samples(), 0) << flow_count << " flows";
+  }
 }
 
 TEST_F(VictimMonitorTest, SlowProbeOfAnotherLinkDoesNotDelayTheMeasurement) {
