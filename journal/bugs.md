@@ -6,6 +6,8 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 ## Capture, mirrors and digests
 
 - [Interfaces that were down or absent took a probe's other links down](bug-interface-fault-affects-other-links.md)
+- [A hidden VLAN tag gave "not seen"](bug-hidden-vlan-tag-not-seen.md)
+- [A tunnel accepted any sender by default](bug-tunnel-accepts-any-sender.md)
 - [An atomic fragment header hid an IPv6 SYN flood](bug-atomic-fragment-hides-syn-flood.md)
 - [A stream that overlaps a broken one is no replacement](bug-broken-predecessor-leaves-gap.md)
 - [A cached summary hid a gap that was learned later](bug-cached-summary-hides-gap.md)
@@ -94,6 +96,8 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Handshakes, replies and the victim's own flows
 
+- [A full flow table hid floods of ACKs and UDP](bug-full-flow-table-hides-flood.md)
+- [A download of few flows was limited while a LAG's probe was down](bug-lag-outage-limits-large-flows.md)
 - [Other hosts' connections displaced the proof of a download](bug-full-flow-table-limits-downloads.md)
 - [Other hosts' clients set the ACK timeout](bug-neighbors-set-ack-timeout.md)
 - [Fast Open clients and health checks counted as failed handshakes](bug-acceptable-acks-ignored.md)
@@ -212,6 +216,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 - [An outbound entry's offered rate included its transit](bug-outbound-offered-rate-includes-transit.md)
 - [An outbound rule passed more than its share](bug-outbound-rule-exceeds-tolerated-rate.md)
 - [A pause before a flood gave wrong first shares](bug-pause-taken-for-limit.md)
+- [Drops were missing on a bridge, and counted twice beside an `xdp` input](bug-drops-misplaced-around-probe.md)
 - [Rates and shares omitted what a rule drops before the probe](bug-rates-omit-drops-before-probe.md)
 - [Shares added up to 1.7 if clients reentered between two flooded links](bug-reentering-clients-inflate-shares.md)
 - [Rules passed the wrong rate beside other floods and alerts](bug-rule-uses-wrong-rate.md)
@@ -277,6 +282,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 - [A second protocol or a duplicated datagram doubled a link's rate](bug-flow-packets-count-twice.md)
 - [A SYN-ACK reflection in flow records opened no incident](bug-flow-syn-acks-count-as-acks.md)
 - [3 MB of long flows blocked a manager for 9 s](bug-flow-records-stall-manager.md)
+- [A router-wide rule hid another sampled entry](bug-router-wide-rule-hides-sampled-entry.md)
 - [Missing flow export counted as no traffic](bug-missing-flow-export-reads-zero.md)
 - [An entry was `limited` while its rule dropped nothing](bug-limited-without-drops.md)
 - [An XDP rule outlived its revocation](bug-xdp-rule-outlives-revocation.md)
