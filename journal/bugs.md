@@ -383,6 +383,9 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Replicas, disks and restarts
 
+- [An enforcer's restart let a partitioned replica undo a lift](bug-enforcer-restart-undoes-lift.md)
+- [Versions that were ahead of all clocks misordered and refused changes](bug-versions-ahead-of-clocks.md)
+- [A driver without one of its own nodes kept the incident](bug-driver-lacks-own-node.md)
 - [A partitioned replica still overruled some lifts](bug-later-opening-overrules-lift.md)
 - [A missed rate blocked the last replica's new limits](bug-missed-rate-blocks-limits.md)
 - [Impaired replicas replaced each other after every round](bug-impaired-replicas-alternate.md)
@@ -430,6 +433,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Revocations and approvals
 
+- [An enforcer's wrong clock at its start ended a revocation's hold](bug-clock-step-ends-revocation-hold.md)
 - [A revocation was `applied` while a moved link's old rule still dropped](bug-moved-link-revocation-applied.md)
 - [A partitioned enforcer granted a lease despite a confirmed revocation](bug-partitioned-enforcer-misses-revocation.md)
 - [An ingress granted no lease after its only manager restarted](bug-no-lease-after-only-manager-restarts.md)
@@ -564,6 +568,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Console, metrics, notifications and `doctor`
 
+- [A refused certificate or roster, and an enforcer's reload, were only logged](bug-refused-reload-not-reported.md)
 - [A webhook's long outage lost notifications](bug-webhook-outage-loses-notification.md)
 - [A later proposal on the same link was not notified](bug-later-proposal-not-notified.md)
 - [A second wait for approval repeated the notification id](bug-approval-notification-after-mode-change.md)

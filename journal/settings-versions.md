@@ -20,7 +20,7 @@ the failure of the current replica. An outdated driver orders no fallback, since
 
 A [missed rate](bug-missed-rate-blocks-limits.md) blocks no new lease, and a replica with a quorum also [reports its lifts](bug-later-opening-overrules-lift.md).
 
-**Limits:** A member of an earlier release ignores the version. A restarted enforcer learns it again from the next query. The versions
+**Limits:** A member of an earlier release ignores the version. A restarted enforcer learns it again from its managers or the next query. The versions
 are wall times, so a rate, pin or close whose `ETag` precedes a change of the same kind that the partitioned replica has goes unnoticed until the next change.
 An incident that the partitioned replica opens after a lift overrules it once the other replica has failed. To reject that too, a member would have to know whether the lift's
 incident is still open; otherwise a member's last manager could place no limit for a new alert.

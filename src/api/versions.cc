@@ -7,6 +7,9 @@
 namespace bifrost {
 namespace {
 
+// Of another replica's tag over the local next version, while both advance by 1 us per read.
+constexpr Duration kMaxIssuedVersionLead = 1ms;
+
 // A proxy that compresses a response marks its tag as weak, and a shell may remove the quotes.
 std::optional<Version> parse_entity_tag(std::string_view text) {
   if (text.starts_with("W/")) text.remove_prefix(2);
@@ -36,8 +39,13 @@ Result<std::optional<Version>> read_request_version(const RegisterStore& registe
                             quote_text(call.if_match));
   }
   BIFROST_TRY(registers.check_version(*version));
-  // Each change could otherwise move the member's versions further ahead of its clocks.
-  if (call.token.scope &&
+  // Each change could otherwise move the member's versions further ahead of its clocks. After a
+  // backward step of a clock, the tags that the replicas hand out are ahead too.
+  const bool is_issued =
+      registers
+          .check_version({version->time_us + (2 * kMaxClockSkew - kMaxIssuedVersionLead) / 1us})
+          .has_value();
+  if (call.token.scope && !is_issued &&
       from_unix_ms(version->time_us / 1000) > clock.wall_now() + 2 * kMaxClockSkew)
     return make_input_error(
         "If-Match is ahead of this manager's clock; send the request without it");

@@ -11,6 +11,7 @@
 #include "app/lease_file.h"
 #include "app/node_runtime.h"
 #include "app/previous_data_plane.h"
+#include "common/recent_warnings.h"
 #include "dataplane/flowspec_data_plane.h"
 #include "dataplane/nftables_data_plane.h"
 #include "dataplane/socket_data_plane.h"
@@ -126,6 +127,9 @@ Result<> run_enforcer(const std::filesystem::path& config_path) {
     const auto reloaded = read_toml_file(config_path).and_then(read_enforcer_config);
     return reloaded && list_bgp_passwords(*reloaded) != list_bgp_passwords(config);
   });
+  // The reload's check for a pending restart follows its handlers.
+  runtime->add_reload_handler(
+      [&] { loop.post([&] { service.set_process_warnings(list_recent_warnings()); }); });
   runtime->run();
   return {};
 }

@@ -51,11 +51,15 @@ struct NodeRuntime::State {
                                   return transport->set_credentials(credentials);
                                 })
                                 .and_then([&] { return load_revocation_lists(); });
+    get_gauge("tls_reload_failed", "1 if the latest reload of the TLS files was refused.")
+        .Set(result ? 0 : 1);
     if (result) {
+      clear_warning("tls_reload");
       spdlog::info("reloaded the TLS files");
     } else {
       reload_failures.Increment();
-      spdlog::error("TLS reload failed, keeping the old certificate: {}", result.error().message);
+      set_warning("tls_reload",
+                  "TLS reload failed, keeping the old certificate: " + result.error().message);
     }
     for (const auto& handler : reload_handlers) handler();
     report_pending_restart(config, restart_checks);

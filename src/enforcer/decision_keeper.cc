@@ -27,6 +27,7 @@ void DecisionKeeper::attach_storage(const std::optional<wire::StoredDecisions>& 
     if (decision.has_age_ms()) decision.set_age_ms(decision.age_ms() + age_ms);
   }
   table_.apply_decisions(decisions, loop_.now());
+  table_.mark_decision_ages_estimated();
 }
 
 std::vector<wire::Decision> DecisionKeeper::apply_request(const std::string& manager_name,

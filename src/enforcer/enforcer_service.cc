@@ -95,6 +95,11 @@ void EnforcerService::attach_counter_storage(const wire::StoredDropCounters& sto
   synchronizer_.attach_counter_storage(stored, std::move(store));
 }
 
+void EnforcerService::set_process_warnings(std::vector<std::string> warnings) {
+  if (std::exchange(process_warnings_, std::move(warnings)) != process_warnings_)
+    schedule_processing();
+}
+
 void EnforcerService::set_links(std::optional<std::vector<LinkId>> links) {
   if (std::exchange(links_, std::move(links)) == links_ || !links_) return;
   for (const std::string& lease_id : table_.list_lease_ids()) {
@@ -459,6 +464,7 @@ wire::EnforcerStatus EnforcerService::build_summary(TimePoint now) const {
   status.set_extended_rule_features(synchronizer_.get_features() & ~kRevision1RuleFeatures);
   status.set_may_lack_decisions(!keeper_.is_complete());
   for (const std::string& warning : synchronizer_.list_warnings()) status.add_warnings(warning);
+  for (const std::string& warning : process_warnings_) status.add_warnings(warning);
   if (keeper_.has_last_write_failed()) {
     status.add_warnings("cannot store decisions in its data_directory; see its log");
   }

@@ -48,6 +48,8 @@ class EnforcerService {
     if (std::exchange(has_register_write_failed_, has_failed) != has_failed) schedule_processing();
   }
 
+  // The status lists these for the managers' `doctor`.
+  void set_process_warnings(std::vector<std::string> warnings);
   // Takes the result of DataPlane::list_links() after a reload, and ends the other links' leases.
   void set_links(std::optional<std::vector<LinkId>> links);
 
@@ -115,6 +117,7 @@ class EnforcerService {
   std::vector<wire::Decision> unsent_decisions_;
   // Grants that await approval only because the decisions may be incomplete, by lease id.
   std::map<std::string, LeaseGrant> held_grants_;
+  std::vector<std::string> process_warnings_;
   bool was_complete_ = false;
   bool was_restoring_ = false;
   bool has_register_write_failed_ = false;

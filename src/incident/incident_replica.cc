@@ -6,6 +6,7 @@
 #include "incident/findings/driver_report.h"
 #include "incident/findings/lease_lists.h"
 #include "incident/findings/merged_findings.h"
+#include "incident/missing_nodes.h"
 #include "trace/surveying_requester.h"
 
 namespace bifrost {
@@ -41,6 +42,8 @@ constexpr int kSlownessRatio = 4;
 constexpr Duration kFailedTakeoverBackoff = 60s;
 // If most members are down, every replica is impaired after its first round.
 constexpr Duration kImpairedTakeoverInterval = 10s;
+// A node that has restarted reconnects to all replicas, and is asked again, within this time.
+constexpr Duration kMissingNodeTimeout = 4s;
 // A needless takeover repeats a round, whose cost grows with the alliance. So do these thresholds.
 constexpr Duration kPingMarginPerMember = 300us;
 constexpr Duration kSlowSchedulingDelayPerMember = 1ms;
@@ -165,6 +168,26 @@ bool IncidentReplica::has_healthy_remote_driver() const {
          is_driver_responsive();
 }
 
+void IncidentReplica::check_missing_nodes(wire::DriverReport& report) {
+  if (std::ranges::none_of(
+          list_missing_nodes(report, environment_.local_asn, environment_.probes.get_links()),
+          std::bind_front(&ReplicaSet::reaches_nodes, &replicas_))) {
+    return missing_node_since_.reset();
+  }
+  missing_node_since_ = missing_node_since_.value_or(loop_.now());
+  if (loop_.now() - *missing_node_since_ >= kMissingNodeTimeout) report.set_is_impaired(true);
+}
+
+bool IncidentReplica::lacks_node_of(const wire::DriverReport& report) const {
+  const std::vector<Link>& links = environment_.probes.get_links();
+  const auto missing_there = list_missing_nodes(report, environment_.local_asn, links);
+  return std::ranges::any_of(list_missing_nodes(report_, environment_.local_asn, links),
+                             [&](const std::vector<NodeId>& nodes) {
+                               return !missing_there.contains(nodes) &&
+                                      !replicas_.reaches_nodes(nodes);
+                             });
+}
+
 bool IncidentReplica::is_takeover_due() {
   const bool has_just_been_replaced = report_.is_impaired() && has_sent_costly_round() &&
                                       has_recent_report() && is_driver_responsive() &&
@@ -245,11 +268,12 @@ void IncidentReplica::stop_driving() {
 
 void IncidentReplica::handle_report(const std::string& sender, wire::DriverReport report) {
   discard_stale_driver();
+  check_missing_nodes(report);
   if (driver_) {
     const bool is_sender_faster =
         is_much_slower(loop_.get_scheduling_delay(), 1ms * report.scheduling_delay_ms());
     const bool is_sender_preferred =
-        report_.is_impaired() ||
+        report_.is_impaired() || lacks_node_of(report) ||
         (!is_slow(report) && (is_sender_faster || !report_.has_completed_round() ||
                               replicas_.precedes_local(sender, id_)));
     const bool steps_down = report.has_completed_round() && !report.is_impaired() &&

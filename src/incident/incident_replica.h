@@ -88,6 +88,10 @@ class IncidentReplica {
   bool is_slow(const wire::DriverReport& report) const;
   bool is_driver_responsive() const;
   bool has_healthy_remote_driver() const;
+  // Marks a `report` as impaired whose driver has lacked a node that this replica reaches.
+  void check_missing_nodes(wire::DriverReport& report);
+  // True if the local driver lacks a node that the driver of `report` has.
+  bool lacks_node_of(const wire::DriverReport& report) const;
   bool is_takeover_due();
   bool has_sent_costly_round() const;
   void ping_driver(IncidentSettings settings);
@@ -129,6 +133,7 @@ class IncidentReplica {
   Timer ping_timer_;
   bool has_driver_missed_ping_ = false;  // Since `report_`.
   std::optional<TimePoint> driverless_since_;
+  std::optional<TimePoint> missing_node_since_;  // See check_missing_nodes().
   TimePoint update_time_ = report_time_;
   TimePoint earliest_takeover_time_ = TimePoint::min();
   TimePoint driver_start_time_;

@@ -42,6 +42,13 @@ bool ReplicaSet::has_responsive_replica() const {
                              [&](const std::string& name) { return is_responsive(name); });
 }
 
+bool ReplicaSet::reaches_nodes(const std::vector<NodeId>& nodes) const {
+  return std::ranges::all_of(nodes, [&](const NodeId& node) {
+    const auto status = transport_.get_peer_status(node);
+    return status && status->is_responsive;
+  });
+}
+
 bool ReplicaSet::accepts_rate_updates() const {
   constexpr uint32_t kMinRevision = 3;
   return std::ranges::all_of(get_other_names(), [&](const std::string& name) {

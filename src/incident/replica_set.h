@@ -18,6 +18,8 @@ class ReplicaSet {
   std::vector<std::string> get_other_names() const;
   bool is_responsive(const std::string& name) const;
   bool has_responsive_replica() const;
+  // For the local member's probes and enforcers.
+  bool reaches_nodes(const std::vector<NodeId>& nodes) const;
   // True if every connected replica understands wire::RateUpdate.
   bool accepts_rate_updates() const;
   void send_ping(const std::string& name) { transport_.send_ping(get_node(name)); }

@@ -85,15 +85,23 @@ bool DecisionTable::add_decision(const wire::Decision& decision, TimePoint now) 
                     action == wire::LEASE_ACTION_APPROVED &&
                         decision.lease().state() == wire::LEASE_STATE_REVOKED};
   const auto [entry, is_new] = operator_decisions_.emplace(key, scope);
-  if (decision.has_age_ms() && !entry->second.hold_start) {
-    entry->second.hold_start =
-        now - std::chrono::milliseconds(std::min(decision.age_ms(), kMaxDecisionAgeMs));
-    update_hold(entry->second);
+  Scope& stored = entry->second;
+  const TimePoint hold_start =
+      now - std::chrono::milliseconds(std::min(decision.age_ms(), kMaxDecisionAgeMs));
+  const bool is_corrected = decision.has_age_ms() && stored.is_start_estimated &&
+                            stored.hold_start && hold_start > *stored.hold_start + kMaxClockSkew;
+  if (is_corrected || (decision.has_age_ms() && !stored.hold_start)) {
+    stored.hold_start = hold_start;
+    update_hold(stored);
   }
-  if (!is_new) return false;
+  if (!is_new) return is_corrected;
   latest_logical_time_ = std::max(latest_logical_time_, key.logical_time);
   if (operator_decisions_.size() > kMaxOperatorDecisionCount) evict_decision();
   return operator_decisions_.contains(key);
+}
+
+void DecisionTable::mark_ages_estimated() {
+  for (auto& [key, scope] : operator_decisions_) scope.is_start_estimated = true;
 }
 
 bool DecisionTable::set_hold_duration(Duration duration) {

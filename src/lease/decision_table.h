@@ -46,6 +46,9 @@ class DecisionTable {
  public:
   // Ignores a decision that is malformed or already present, and then returns false.
   bool add_decision(const wire::Decision& decision, TimePoint now);
+  // The ages so far come from a wall clock. add_decision() replaces one with a lower age, and then
+  // returns true.
+  void mark_ages_estimated();
   // Sets the duration of every hold, earlier ones included. Returns true if one has changed.
   bool set_hold_duration(Duration duration);
   // Sets the groups of links that share a router-wide enforcer's rules. Returns true for a change.
@@ -97,6 +100,7 @@ class DecisionTable {
     int64_t unix_ms = 0;
     bool was_revoked = false;  // For an approval: the state of its lease.
     std::optional<TimePoint> hold_start;
+    bool is_start_estimated = false;
   };
   using Incident = std::pair<Asn, std::string>;
 

@@ -105,6 +105,7 @@ class LeaseTable {
   RuleMatch get_counting_match(const Lease& lease) const;
   std::optional<Rule> build_rule(const RuleMatch& rule_match) const;
   std::vector<RuleMatch> list_rule_matches() const;
+  void mark_decision_ages_estimated() { decisions_.mark_ages_estimated(); }
   const DecisionTable& get_decisions() const { return decisions_; }
   size_t get_rule_count() const { return rule_count_; }  // The sum of the rules' costs.
   // A shared rule counts for each of its requesters.

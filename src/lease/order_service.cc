@@ -24,6 +24,9 @@ constexpr Duration kCatchUpTimeout = 500ms;
 constexpr Duration kBusyRetryDelay = 500ms;
 constexpr Duration kMovedLeaseOrderWindow = 5s;
 
+// An eighth of the commands that may await an enforcer's answer.
+constexpr size_t kMaxResentVersionCount = 4096;
+
 wire::Answer make_busy_answer() {
   wire::Answer answer;
   answer.set_busy_retry_after_ms(to_milliseconds(kBusyRetryDelay));
@@ -58,6 +61,10 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
               [this] {
                 enforcer_connection_time_ = loop_.now();
                 sent_settings_versions_ = {};
+                for (const auto& [requester, version] :
+                     known_settings_versions_.list_recent_versions(kMaxResentVersionCount)) {
+                  send_settings_version(requester, version);
+                }
                 complete_restored_leases();
                 terminate_forbidden_leases();
               },
@@ -112,6 +119,11 @@ void OrderService::handle_order(const IncomingRequest& request, ReplyFunction re
 }
 
 void OrderService::record_settings_version(Asn requester, const wire::SettingsVersion& version) {
+  known_settings_versions_.raise_version(requester, version);
+  send_settings_version(requester, version);
+}
+
+void OrderService::send_settings_version(Asn requester, const wire::SettingsVersion& version) {
   if (!sent_settings_versions_.raise_version(requester, version) && version.lifted_links().empty())
     return;
   wire::LeaseCommand command;

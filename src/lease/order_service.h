@@ -85,6 +85,7 @@ class OrderService {
   bool needs_order_after_move(const Lease& lease) const;
   std::vector<wire::LeaseStatus> list_revoked_leases(Asn requester,
                                                      const std::string& incident_id) const;
+  void send_settings_version(Asn requester, const wire::SettingsVersion& version);
   void close_incident(const IncomingRequest& request, const ReplyFunction& reply);
   void describe_revocation(const Lease& lease, wire::LeaseStatus& status) const;
   wire::Answer build_answer(Asn origin, std::vector<wire::LeaseStatus> leases) const;
@@ -102,7 +103,8 @@ class OrderService {
   std::unique_ptr<LeaseAudit> audit_;
   MergeIndex merges_;
   RedundantGrantIndex redundant_grants_;
-  SettingsVersionTable sent_settings_versions_;  // Since the latest connection of an enforcer.
+  SettingsVersionTable known_settings_versions_;  // For an enforcer that restarts.
+  SettingsVersionTable sent_settings_versions_;   // Since the latest connection of an enforcer.
   std::function<void()> on_complete_decisions_ = [] {};
   std::unique_ptr<EnforcerPool> enforcers_;
   std::unique_ptr<LeaseAuditor> auditor_;

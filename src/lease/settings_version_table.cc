@@ -50,6 +50,24 @@ bool SettingsVersionTable::is_outdated(Asn requester, const wire::SettingsVersio
                               version.override_time_us() < entry->override_time_us);
 }
 
+std::vector<std::pair<Asn, wire::SettingsVersion>> SettingsVersionTable::list_recent_versions(
+    size_t max_count) const {
+  std::vector<std::pair<Asn, wire::SettingsVersion>> versions;
+  for (const auto& [requester, stored] : requesters_) {
+    for (const auto& [number, destination] : stored.destinations | std::views::reverse |
+                                                 std::views::take(max_count / requesters_.size())) {
+      const Entry& entry = stored.entries.at(destination);
+      wire::SettingsVersion version;
+      *version.mutable_destination() = to_wire(destination);
+      version.set_time_us(entry.time_us);
+      version.set_override_time_us(entry.override_time_us);
+      version.set_has_quorum(true);
+      versions.emplace_back(requester, std::move(version));
+    }
+  }
+  return versions;
+}
+
 void SettingsVersionTable::record_lifts(Asn requester, const wire::SettingsVersion& version,
                                         TimePoint now) {
   if (!version.has_quorum() || version.lifted_links().empty()) return;

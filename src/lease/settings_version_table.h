@@ -27,6 +27,9 @@ class SettingsVersionTable {
   // False with a quorum, because the settings of a higher version may have been lost with a disk.
   bool is_outdated(Asn requester, const wire::SettingsVersion& version) const;
 
+  // Returns at most `max_count` versions: an equal share of each requester's latest ones.
+  std::vector<std::pair<Asn, wire::SettingsVersion>> list_recent_versions(size_t max_count) const;
+
   // Call both after raise_version(). They ignore a `version` without a quorum.
   void record_lifts(Asn requester, const wire::SettingsVersion& version, TimePoint now);
   void record_withdrawal(Asn requester, const wire::SettingsVersion& version, const LinkId& link);

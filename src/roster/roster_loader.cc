@@ -393,12 +393,15 @@ void RosterLoader::poll_files() {
 
 void RosterLoader::apply_membership(const Result<Membership>& membership) {
   const uint64_t current_version = installed_.roster->get_version();
+  get_gauge("roster_reload_failed", "1 if the latest reload of the roster's files was refused.")
+      .Set(membership ? 0 : 1);
+  if (membership) clear_warning("roster_reload");
   if (!membership) {
     get_failure_counter().Increment();
     // A file that could not be read may become readable without changing.
     if (membership.error().code == ErrorCode::kIo) file_fingerprint_.clear();
-    spdlog::error("roster reload failed, keeping version {}: {}", current_version,
-                  membership.error().message);
+    set_warning("roster_reload", fmt::format("roster reload failed, keeping version {}: {}",
+                                             current_version, membership.error().message));
   } else if (membership->roster->get_version() >= current_version) {
     installed_ = *membership;
     if (get_newest_version() <= installed_.roster->get_version() ||

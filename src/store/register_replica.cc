@@ -259,8 +259,8 @@ void RegisterReplica::handle_sync(const NodeId& sender, wire::RegisterSync& mess
   connection.is_reply_due |= message.expects_reply();
   connection.peer_received_number = message.received_number();
   connection.has_peer_write_error = message.has_write_error();
-  // A clock beyond the allowed skew must not move this node's versions.
-  if (from_unix_ms(message.next_time_us() / 1000) <= loop_.wall_now() + kMaxClockSkew)
+  // A clock beyond the allowed skew must not move this node's versions, unless its writes have.
+  if (message.next_time_us() <= get_next_time_us() + kMaxClockSkew / 1us)
     latest_time_us_ = std::max(latest_time_us_, message.next_time_us());
   if (message.is_complete()) {
     connection.peer_read_number = message.received_number();

@@ -171,6 +171,20 @@ def test_second_close_with_a_silence_is_audited_once(start_lab):
     assert list_events(manager, incident_id).count("detector_silenced") == 1
 
 
+@pytest.mark.xfail(strict=True, reason="KnownIssue: the previous settings are only on that disk")
+def test_policy_edit_at_a_start_with_an_empty_disk_is_audited(alliance):
+    member = alliance.add_member(2)
+    alliance.start()
+    alliance.wait_until_ready()
+    first, second = member.managers
+    first.kill()
+    shutil.rmtree(first.data_directory)
+    member.append_settings('[[prefixes]]\nprefix = "198.18.0.0/24"\nmode = "manual"\n')
+    first.restart()
+    first.wait_until_ready()
+    wait_until(lambda: second.get("/v1/audit?action=policy_changed")["records"], 5)
+
+
 def test_audit_log_names_each_source_of_simultaneous_alerts(alliance):
     member = alliance.add_member()
     names = ["first", "second", "third"]

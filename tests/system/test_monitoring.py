@@ -96,6 +96,8 @@ def test_daemons_export_valid_metrics_that_fire_expected_alerts(start_lab, tmp_p
         ({"bifrost_store_stalled_commits_total": "_x5 1+0x5"}, ["BifrostStorageFailing"]),
         ({"bifrost_register_write_errors_total": "_x5 1+60x5"}, ["BifrostStorageFailing"]),
         ({"bifrost_config_reload_failed": "1+0x10"}, ["BifrostReloadFailed"]),
+        ({"bifrost_tls_reload_failed": "1+0x10"}, ["BifrostReloadFailed"]),
+        ({"bifrost_roster_reload_failed": "1+0x10"}, ["BifrostReloadFailed"]),
         (
             {"bifrost_api_certificate_expiry_timestamp_seconds": "86400+0x10"},
             ["BifrostApiCertificateExpiring"],

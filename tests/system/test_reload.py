@@ -72,6 +72,33 @@ def test_replaced_webhook_token_is_a_pending_restart(start_lab, tmp_path):
     assert "webhook.token_file" in str(manager.get("/v1/status")["warnings"])
 
 
+def test_status_reports_refused_files_and_an_enforcers_pending_restart(alliance):
+    member = alliance.add_member()
+    alliance.start()
+    alliance.wait_until_ready()
+    manager, enforcer = member.nodes
+    files = [member.directory / "enforcer/0.pem", member.directory / "roster.toml"]
+    contents = {file: file.read_text() for file in [*files, enforcer.config_file]}
+    for file in files:
+        file.write_text(contents[file][:300])
+    enforcer.config_file.write_text(
+        'metrics_listen = "127.0.0.1:7499"\n' + contents[enforcer.config_file]
+    )
+    member.reload()
+
+    def count_reports():
+        status = manager.get("/v1/status")
+        text = str([status["warnings"], status["enforcers"][0]["warnings"]])
+        names = ("roster reload failed", "TLS reload failed", "changes to metrics_listen")
+        return sum(name in text for name in names)
+
+    wait_until(lambda: count_reports() == 3, 20)
+    for file, content in contents.items():
+        file.write_text(content)
+    member.reload()
+    wait_until(lambda: count_reports() == 0, 20)
+
+
 def test_manager_starts_with_a_truncated_ixf_file(start_lab, tmp_path):
     manager = start_lab(make_chain()).get_manager(VICTIM_ASN)
     export_file = tmp_path / "ixf.json"

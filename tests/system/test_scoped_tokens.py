@@ -295,3 +295,20 @@ def test_added_token_works_after_a_reload_and_hides_earlier_incidents(
             assert "all" in run_command("whoami")
         finally:
             manager.kill()
+
+
+def test_entity_tag_is_accepted_while_the_versions_are_ahead_of_the_clock(start_lab: Any) -> None:
+    manager = start_lab(make_chain()).get_manager(VICTIM_ASN)
+    red = add_scoped_token([manager], "red", [RED_PREFIX])
+
+    def send_alert(token: str, destination: str, entity_tag: str) -> Any:
+        headers = {"Authorization": f"Bearer {token}", "If-Match": entity_tag}
+        alert = {"destination": destination, "vector": "tcp_syn"}
+        return send_request("POST", f"{manager.api_url}/v1/incidents", alert, headers)
+
+    # These move the versions as far as a clock that was 15 s ahead.
+    operator_token = Path(manager.token_file).read_text().strip()
+    for _ in range(5):
+        time_us = int(manager.get("/v1/version")["etag"].strip('"').partition("-")[0])
+        assert send_alert(operator_token, BLUE_VICTIM, f"{time_us + 3_000_000}-1").status < 300
+    assert send_alert(red, "198.18.0.1", manager.get("/v1/version")["etag"]).status < 300

@@ -95,7 +95,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has changed settings that need a restart"}
       - alert: BifrostReloadFailed
-        expr: bifrost_config_reload_failed == 1
+        expr: bifrost_config_reload_failed == 1 or bifrost_tls_reload_failed == 1 or bifrost_roster_reload_failed == 1
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has refused a reload, and keeps its previous settings"}

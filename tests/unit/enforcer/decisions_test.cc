@@ -98,6 +98,32 @@ TEST_F(DecisionsTest, EnforcerThatWasCutOffFromAllReplicasIsNoQuorum) {
   EXPECT_EQ(count_rules(), 2);
 }
 
+TEST_F(DecisionsTest, EnforcerThatStartsWithItsClockAheadKeepsTheHold) {
+  place_revoked_lease();
+  kill_enforcer();
+  stored_decisions_->set_unix_ms(stored_decisions_->unix_ms() - to_milliseconds(2h));
+  start_enforcer();
+  incident_id_ = "next";
+  EXPECT_EQ(order_limit(), wire::LEASE_STATE_AWAITING_APPROVAL);
+}
+
+TEST_F(DecisionsTest, RestartedEnforcerGetsTheSettingsVersionsFromAManager) {
+  start_member();
+  wire::SettingsVersion version;
+  *version.mutable_destination() = to_wire(*parse_prefix("198.18.0.1"));
+  version.set_time_us(5);
+  version.set_override_time_us(5);
+  version.set_has_quorum(true);
+  get_service().record_settings_version(requester_, version);
+  kill_enforcer();
+  start_enforcer();
+  replica_index_ = 1;
+  wire::Order order = make_order();
+  *order.mutable_settings_version()->mutable_destination() = version.destination();
+  order.mutable_settings_version()->set_time_us(4);
+  EXPECT_EQ(place_order(order).cause(), wire::CAUSE_OUTDATED_SETTINGS);
+}
+
 TEST_F(DecisionsTest, DelayedRequestOfAnUnresponsiveReplicaIsNoQuorum) {
   start_member();
   ASSERT_EQ(order_limit(), wire::LEASE_STATE_ACTIVE);

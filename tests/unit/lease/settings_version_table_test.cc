@@ -27,6 +27,20 @@ TEST(SettingsVersionTableTest, RejectsOnlyLowerVersionOfSameDestinationWithoutQu
   EXPECT_FALSE(table.is_outdated(Asn{1}, {}));
 }
 
+TEST(SettingsVersionTableTest, MissedRateAllowsLeasesExceptWhereOneWasWithdrawn) {
+  SettingsVersionTable table;
+  const wire::SettingsVersion current = make_settings_version(0, 5, true);
+  table.raise_version(Asn{1}, current);
+  table.record_withdrawal(Asn{1}, current, {"first"});
+  const auto may_create = [&](uint64_t time_us, const char* link) {
+    return table.may_create_lease(Asn{1}, make_settings_version(0, time_us, false), {link},
+                                  {*parse_prefix("10.0.0.0")}, TimePoint());
+  };
+  EXPECT_FALSE(may_create(4, "first"));
+  EXPECT_TRUE(may_create(4, "second"));
+  EXPECT_TRUE(may_create(5, "first"));
+}
+
 TEST(SettingsVersionTableTest, EvictsNeitherRepeatedVersionNorThatOfAnotherRequester) {
   SettingsVersionTable table;
   table.raise_version(Asn{2}, make_settings_version(0, 5, true));

@@ -55,6 +55,17 @@ TEST_F(RegisterTest, ConfirmsAfterOneRoundTripAndOneDiskWrite) {
   for (const Node& node : nodes) EXPECT_EQ(node.disk.registers.at("key").value(), "a");
 }
 
+TEST_F(RegisterTest, VersionsThatAreAheadOfAllClocksFollowTheReads) {
+  start_nodes();
+  const Version ahead{get_replica(0).create_version().time_us + 60s / 1us};
+  ASSERT_TRUE(get_replica(0).write(ahead, {{"key", "value"}}, nullptr));
+  loop.run_for(1s);
+  Version earlier;
+  for (int count = 0; count < 10; ++count) earlier = get_replica(0).create_version();
+  ASSERT_TRUE(refresh_node(1));
+  EXPECT_GT(get_replica(1).create_version(), earlier);
+}
+
 TEST_F(RegisterTest, VersionAfterAReadFollowsThoseOfAFasterClock) {
   nodes[0].clock_offset = 1800ms;
   start_nodes();

@@ -1,0 +1,30 @@
+// The driver lacks a probe or the enforcer of its own member, which the other replica reaches.
+#include "tests/unit/incident/incident_fixture.h"
+
+namespace bifrost {
+namespace {
+
+// The parameters are the driver's index and the node's role.
+class MissingNodeTest : public IncidentTest,
+                        public testing::WithParamInterface<std::tuple<int, Role>> {};
+
+TEST_P(MissingNodeTest, OtherReplicaLimitsTheOwnMembersEntry) {
+  const auto [index, role] = GetParam();
+  start_alliance();
+  network_.disconnect({get_asn('a'), Role::kManager, std::to_string(index)},
+                      {get_asn('a'), role, role == Role::kProbe ? "a-edge" : "0"});
+  add_flow({"a-edge", "a-victim"}, 2000);
+  run_for(3s);
+  id_ = submit_alert(make_alert(), index).value().incident.id;
+  run_for(10s);
+  expect_limits_throughout({"a-edge"}, 90s);
+  for (const int reader : {0, 1})
+    EXPECT_EQ(get_view(reader).driver_name, std::to_string(1 - index));
+}
+
+INSTANTIATE_TEST_SUITE_P(Nodes, MissingNodeTest,
+                         testing::Combine(testing::Values(0, 1),
+                                          testing::Values(Role::kProbe, Role::kEnforcer)));
+
+}  // namespace
+}  // namespace bifrost
