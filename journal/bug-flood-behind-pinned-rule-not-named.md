@@ -10,3 +10,8 @@ its count.
 the rule's plain rate. A crowd raises the count too, but completes its handshakes.
 
 **Test.** `FloodThatStartsBehindAPinnedRuleIsNamedButACrowdIsNot`.
+
+## With few clients
+
+Another tester (a model) measured names after 27 to 32 s on a link with 4 clients a second. The rule passed 1 pps of the flood, so a window rarely had the 10 failed handshakes that were required.
+Three now suffice if they are a tenth of the link's handshakes. The test is `FloodBehindAPinnedRuleWithFewClientsIsNamedWithinTenSeconds`.

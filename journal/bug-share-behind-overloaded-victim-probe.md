@@ -1,18 +1,20 @@
-# An entry's share is too low behind an overloaded probe of the victim
+# An entry's share is too low behind an overloaded probe
 
-**Found by:** `test_probe_overload.py`, once in CI: a median of 0.643 for 0.75, where 0.1 is allowed.
+**Found by:** `test_probe_overload.py` in CI: a median of 0.643 for 0.75 with the victim's probe overloaded, and later 0.640 with the entry's. 0.1 is allowed. The error is always downward.
 
-**Symptom:** In five further runs the median was 0.66 to 0.75. Five runs of commit b135acc5 gave 0.71 to 0.75, with single readings of 0.58. The error is always downward, and shrinks within seconds.
+## The samples in an entry's gap
 
-**Cause:** Not traced. In the failed run, the larger entry was named 4 s before the smaller one, so the samples of that time lacked what its rule dropped.
+**Cause:** They end at a boundary of the entry's member. `EntryRates::add_round` counted them for that boundary and not for the entry, unless the probe had reported a partial loss.
+In a round that used the entry's count, they were in the total twice. With 240 of an entry's 300 samples in a gap, its share was 0.15 or 0.47 for 0.75.
 
-**Not fixed,** and no fix was tried.
+**Fix:** They count for the entry if it is the member's only unobserved way in, and otherwise up to its count. The count alone would not do, because in a first round it still lags.
 
-**Test:** That one assertion is now the expected failure `test_syn_floods_share_is_right_behind_an_overloaded_probe`. It is not strict, because most runs pass. The case keeps its other assertions.
+**Tests:** `EntryGapTest`.
 
-## The entry's probe
+## The test's generator
 
-The case with the entry's probe overloaded later failed in the same way, with 0.640. Six further runs gave 0.68 to 0.77. Its share assertion is now part of that expected failure too.
+The test's 0.75 is not always the truth. On a shared host, the router's interface counters at the alert gave the larger entry 0.53 to 0.74 of the packets in eight runs: its `tcpreplay`
+had fallen behind, and caught up at up to twice its rate after the limit. The first share was within 0.02 of those counters in seven runs, and 0.06 below them in one.
+Six of the runs had the entry's probe overloaded and the fix, with medians of 0.71 to 0.77. Four runs without the fix gave 0.69 to 0.78.
 
-In the failed run, the first round matched 159 samples at the larger entry and 278 at the smaller. The probable cause is in `EntryRates::add_round`: the samples in the probe's gap count
-for the total but not for that link, unless it has no match at all. Using the link's counted rate in a round with a gap is untried.
+That may explain the failures in CI, but no failing run had the counters. `test_syn_floods_share_is_right_behind_an_overloaded_probe` therefore stays an expected failure that is not strict.

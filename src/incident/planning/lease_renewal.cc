@@ -150,8 +150,14 @@ bool has_outlasted_discovered_flood(const PlanInput& input, const TrackedLease& 
 // count, but the SYNs that it gets through the plain rate do not fail.
 bool hides_new_flood(const Assessment& assessment, const LinkCount& count, double threshold_pps) {
   constexpr uint32_t kMinIncompleteCount = 10;
+  // A plain rate of 1 pps passes fewer than that in a window. Clients fail less often than this.
+  constexpr uint32_t kFewIncompleteCount = 3;
+  constexpr double kMinIncompleteFraction = 0.1;
   const LinkTraffic& traffic = assessment.traffic;
-  return traffic.incomplete_count >= kMinIncompleteCount &&
+  const double min_count =
+      std::clamp<double>(kMinIncompleteFraction * traffic.get_handshake_count(),
+                         kFewIncompleteCount, kMinIncompleteCount);
+  return traffic.incomplete_count >= min_count &&
          traffic.delivered_pps * traffic.incomplete_count / traffic.get_handshake_count() >
              assessment.decision.rate_pps / 4 &&
          count.offered_pps > kMaxRetransmissionFactor * threshold_pps;

@@ -126,5 +126,21 @@ TEST_F(IncidentTest, FloodThatStartsBehindAPinnedRuleIsNamedButACrowdIsNot) {
   EXPECT_EQ(get_named_links(), (Names{"c-edge", "d-edge"}));
 }
 
+TEST_F(IncidentTest, FloodBehindAPinnedRuleWithFewClientsIsNamedWithinTenSeconds) {
+  traffic_.are_answers_visible = true;
+  add_clients(kFromD, 4);
+  add_clients(kFromC, 20);
+  start_alliance();
+  add_flow(kFromC, 100);
+  open_incident();
+  run_for(25s);
+  override_link("d-edge", LinkOverride::MODE_PINNED);
+  run_for(10s);
+  ASSERT_EQ(get_limited_links(), (Names{"c-edge", "d-edge"}));
+  add_flow(kFromD, 300);
+  run_for(10s);
+  EXPECT_EQ(get_named_links(), (Names{"c-edge", "d-edge"}));
+}
+
 }  // namespace
 }  // namespace bifrost
