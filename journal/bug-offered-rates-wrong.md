@@ -8,8 +8,8 @@ Found by an independent tester (a model) in the console. The CLI and the reports
 | "0 pps" with a frozen probe | A missing count became 0 | New fields `offered_unknown` and `delivered_unknown`. A null rate would break existing clients |
 | Twice the SYN rate under an inferred `tcp_syn` | The counts covered every vector | The view subtracts the other vectors, by the link's count or the samples |
 
-**What remains.** The automatic tolerated rate still falls after a lift, because limits are computed from it. The chart
-and the peak include all vectors, and the chart draws an unknown rate at its lower bound. So do the gauges.
+**What remains.** The chart and the peak include all vectors. Later fixes kept the tolerated rate after a lift, and marked unknown
+rates in the chart and the gauges (`ToleratedRateStaysAfterALift`, `RateHistoryMarksUnknownRates`, `GaugesCountOpenIncidentsWithUnknownRates`).
 
 **Failed attempt.** The delivered rate was first unknown only if no probe answered, but those of idle links still do.
 It is now unknown if the measurement is incomplete and the victim's member has a gap. That includes a failed probe on the

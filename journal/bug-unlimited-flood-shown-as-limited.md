@@ -14,7 +14,8 @@ port. Signatures with different fields now count as one flood's only if their ma
 **Regression.** A host's rule dropped the whole flood, but the entry was shown as unlimited while its prefix's lease awaited approval.
 Rules for parts of a destination now cover its order if they match 90% of its rate.
 
-**Left.** Two such floods of the same rate count as one. The console does not compare ranges or source prefixes.
+**Later.** The driver now derives each entry's state from its samples, so two floods of the same rate no longer count as one
+(`LimitStatesTest.RuleOnAnotherFieldCountsOnlyIfItMatchesTheSamples`).
 
 **Test.** `UnlimitedEntriesTest.RuleCoversOnlyItsOwnPorts`, `RuleCoversAnotherSignatureOnlyAtTheSameRate`,
 `HostRuleCoversAPrefixWithoutOtherTraffic`, `test_rule_covers_only_its_destination_and_ports`.

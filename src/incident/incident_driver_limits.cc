@@ -34,6 +34,15 @@ constexpr double kMinSoughtFraction = 0.005;
 // The reports of several members that arrive within this time share one plan.
 constexpr Duration kPlanDelay = 20ms;
 
+// True if the latest count of `limit` shows its flood. Behind classes, only a failed handshake
+// advances `flood_time`, and rounds are rare, so the flood also lasts until its count falls.
+bool is_flood_counted(const DesiredLimit& limit, TimePoint now) {
+  if (!limit.count) return false;
+  if (limit.flood_time >= limit.count->time) return true;
+  return limit.flood_time > std::max(limit.pause.time, now - kLimitHoldTime) &&
+         limit.count->offered_pps > std::max(limit.flood_threshold_pps, limit.count->peak_pps / 2);
+}
+
 // The own member refuses the queries for a prefix that has lost its protection. No round can then
 // find even a boundary.
 bool is_trace_refused(const std::vector<UnreachedMember>& unreached, Asn local_asn) {
@@ -228,7 +237,7 @@ bool IncidentDriver::reconcile_limits(const SampleStream* logged_stream) {
   for (const DesiredLimit& limit : plan.limits | std::views::values) {
     flood_time_ = std::max(flood_time_, limit.flood_time);
     // A member pushes a count at once only if it changes.
-    if (limit.count && limit.flood_time >= limit.count->time) verdict_time_ = now;
+    if (is_flood_counted(limit, now)) verdict_time_ = now;
   }
   const auto is_paused = [&](const DesiredLimit& limit) { return limit.pause.time > flood_time_; };
   if (!plan.limits.empty() && std::ranges::all_of(plan.limits | std::views::values, is_paused)) {

@@ -1,7 +1,10 @@
 // What a token that is scoped to prefixes sees of an incident, and what it may close.
 #include "catalog/scoped_incidents.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "api/visible_incident.h"
+#include "incident/planning/limit_harm.h"
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -86,6 +89,25 @@ TEST_F(ScopedIncidentsTest, ClosedPartOfSeveralRecordsHasItsFinalRates) {
   ASSERT_TRUE(submit_alert(make_scoped_alert("198.18.0.0/28")));
   merge_into_prefix_incident();
   expect_final_rates_after(12s);
+}
+
+// An aggregate counts only the sum of its hosts.
+TEST_F(ScopedIncidentsTest, KnownIssuePartThatAnAggregateServesHasUnknownRates) {
+  add_flow(kFromC, kFloodPps, "198.18.1.0").host_count = 32;
+  run_for(3s);
+  for (int host = 0; host < 32; ++host)
+    part_id_ = submit_alert(make_alert(fmt::format("198.18.1.{}", host))).value().record_id;
+  scope_ = make_scope({.prefixes = {*parse_prefix("198.18.1.31")}});
+  run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(read_part(0).findings.is_offered_unknown()), "unknown");
+}
+
+// The victim estimates the loss of the whole port, of which the rule spares the other peers.
+TEST(LimitHarmTest, KnownIssueLeaseOfIxpPeersHasNoLossEstimate) {
+  wire::IncidentFindings::Lease limit;
+  limit.set_legitimate_loss_fraction(0.5);
+  limit.mutable_status()->add_peers()->set_asn(65010);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_loss_estimate(limit)), "has_loss_estimate");
 }
 
 TEST_F(ScopedIncidentsTest, OperatorsLaterAlertForbidsTheScopedClose) {

@@ -43,6 +43,24 @@ TEST_F(SteadyStateTest, IncidentStaysFloodedBetweenPushedCounts) {
   }
 }
 
+// The rules' classes pass the clients, so that a round often has no failed handshake.
+TEST_F(SteadyStateTest, IncidentStaysFloodedWhileItsRulesPassOnlyClients) {
+  traffic_.are_answers_visible = true;
+  add_clients(kFromB, 200);
+  add_clients(kFromC, 50);
+  add_clients(kFromD, 50);
+  start_alliance();
+  const std::array floods = {&add_flow(kFromC, 2000), &add_flow(kFromD, 1000)};
+  open_incident();
+  for (int second = 0; second < 180; ++second) {
+    run_for(1s);
+    ASSERT_TRUE(get_view().findings.is_flooded()) << second;
+  }
+  for (Flow* flood : floods) flood->pps = 0;
+  run_for(kEvidenceWindow + 5s);
+  EXPECT_FALSE(get_view().findings.is_flooded());
+}
+
 // A limit on a reentry hides the entries behind it, which the victim's own samples cannot show.
 TEST_F(SteadyStateTest, RoundsGoOnForALimitThatMayHideAnEntry) {
   add_flow(kFromB, 200).spec.headers.ttl = 255;
