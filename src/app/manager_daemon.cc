@@ -112,6 +112,11 @@ Result<> run_manager(const std::filesystem::path& config_path) {
   // Subscribes after `update_peers`, so a revoked member gets no announcement.
   RosterExchange roster_exchange(loop, transport, *roster_loader);
   RosterDelivery roster_delivery(loop, transport, *roster_loader);
+  // Subscribes before the manager, which ends the limits of a prefix that is no longer protected.
+  PrefixAuthority* authority = nullptr;
+  roster.subscribe_to_members([&authority] {
+    if (authority != nullptr) authority->validate_moved_prefixes();
+  });
 
   BIFROST_ASSIGN(const auto storage, open_sqlite_storage(data_directory / "events.sqlite"));
   Manager manager({loop, transport, roster, roster_loader->get_signer(), *storage}, config.links,
@@ -121,6 +126,7 @@ Result<> run_manager(const std::filesystem::path& config_path) {
       {loop, run_in_background, transport, *roster_loader, roster_exchange, manager.get_registers(),
        manager.get_log(), manager.get_requester()},
       config.rpki, config.bmp, data_directory);
+  authority = &publications.get_authority();
   manager.set_publications(publications);
   BIFROST_TRY(publications.start());
   audit_certificates(config.node, publications.get_audit());

@@ -95,6 +95,7 @@ PrefixAuthority::PrefixAuthority(EventLoop& loop, BackgroundExecutor run_in_back
       exchange_(exchange),
       local_asn_(exchange.get_local_node().asn),
       roas_(std::move(roas)),
+      checked_roster_(roster.get_base()),
       task_(loop, kValidationInterval, [this](std::function<void()> on_done) {
         const auto job = std::make_shared<Job>(prepare_job());
         run_in_background_([this, job] { run_job(*job); },
@@ -119,6 +120,33 @@ void PrefixAuthority::set_roas(std::shared_ptr<const RoaTable> roas) {
   invalidate_all_members();
 }
 
+void PrefixAuthority::validate_moved_prefixes() {
+  const auto previous_roster = std::exchange(checked_roster_, roster_.get_base());
+  PublishedState state = roster_.get_published_state();
+  std::optional<PublishedSummary> summary;
+  for (const Member& member : checked_roster_->get_members()) {
+    const Member* previous = previous_roster->find_member(member.asn);
+    if (previous == nullptr || std::ranges::includes(member.prefixes, previous->prefixes)) continue;
+    const ChunkList chunks = list_member_chunks(exchange_.get_publications(), member.asn);
+    if (chunks.empty()) continue;
+    state.prefixes[member.asn] = std::make_shared<const PublishedPrefixes>(
+        select_valid_prefixes(chunks, member, roas_.get()));
+    // The next job computes the exact summary.
+    if (!summary) {
+      summary = state.summary ? *state.summary
+                              : PublishedSummary{.overlaps = checked_roster_->list_overlaps()};
+    }
+    const std::vector<Prefix> cover = compute_cover(list_published_prefixes(state, member.asn));
+    std::ranges::copy(cover, std::back_inserter(summary->alliance_cover));
+    if (member.asn == local_asn_) summary->local_cover = cover;
+  }
+  if (!summary) return;
+  sort_and_deduplicate(summary->alliance_cover);
+  state.summary = std::make_shared<const PublishedSummary>(std::move(*summary));
+  is_job_obsolete_ = true;
+  roster_.set_published_state(std::move(state));
+}
+
 void PrefixAuthority::invalidate_all_members() {
   for (const PublicationKey& key : exchange_.get_publications() | std::views::keys)
     outdated_asns_.insert(key.asn);
@@ -127,6 +155,7 @@ void PrefixAuthority::invalidate_all_members() {
 
 PrefixAuthority::Job PrefixAuthority::prepare_job() {
   Job job{.roster = roster_.get_base(), .roas = roas_, .state = roster_.get_published_state()};
+  is_job_obsolete_ = false;
   running_asns_ = std::exchange(outdated_asns_, {});
   for (const Asn asn : running_asns_)
     job.chunks[asn] = list_member_chunks(exchange_.get_publications(), asn);
@@ -180,8 +209,10 @@ void PrefixAuthority::update_listings(const Job& job, const std::set<Asn>& chang
 }
 
 void PrefixAuthority::apply_job(Job& job) {
+  // The new roster has requested another job.
+  if (is_job_obsolete_) outdated_asns_.merge(running_asns_);
   running_asns_.clear();
-  if (!job.has_changed) return;
+  if (is_job_obsolete_ || !job.has_changed) return;
   size_t prefix_count = 0;
   for (const auto& prefixes : job.state.prefixes | std::views::values)
     prefix_count += prefixes->own.size() + prefixes->delegated.size();

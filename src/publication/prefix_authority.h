@@ -28,6 +28,9 @@ class PrefixAuthority {
                   PublicationExchange& exchange, std::shared_ptr<const RoaTable> roas);
 
   void set_roas(std::shared_ptr<const RoaTable> roas);
+  // A publication may take over a prefix that a new roster drops. This validates such members'
+  // publications at once. Call it before any subscriber reads the new roster's prefixes.
+  void validate_moved_prefixes();
   const std::shared_ptr<const RoaTable>& get_roas() const { return roas_; }
   // True when the roster in force reflects every change of the member.
   bool is_current(Asn asn) const {
@@ -56,8 +59,10 @@ class PrefixAuthority {
   const PublicationExchange& exchange_;
   const Asn local_asn_;
   std::shared_ptr<const RoaTable> roas_;
+  std::shared_ptr<const Roster> checked_roster_;  // By validate_moved_prefixes().
   std::set<Asn> outdated_asns_;
-  std::set<Asn> running_asns_;  // Of the job in progress.
+  std::set<Asn> running_asns_;    // Of the job in progress.
+  bool is_job_obsolete_ = false;  // Its result lacks the prefixes that have moved since its start.
   CoalescingTask task_;
   // Only run_job() uses these: all members' prefixes, sorted, and the roster that they include.
   std::vector<PrefixListing> listings_;

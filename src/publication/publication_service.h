@@ -39,6 +39,7 @@ class PublicationService {
   Result<> start();
 
   const PublicationEnvironment& get_environment() const { return environment_; }
+  PrefixAuthority& get_authority() { return authority_; }
   ApiPrefixList& get_api_prefixes() { return api_prefixes_; }
   KeyRotator& get_key_rotator() { return rotator_; }
   VersionSurvey& get_survey() { return survey_; }

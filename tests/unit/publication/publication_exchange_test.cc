@@ -57,6 +57,28 @@ TEST_F(PublicationExchangeTest, WithdrawnOrInvalidatedPrefixLosesAuthority) {
   EXPECT_FALSE(is_protected(2, "192.0.2.1"));
 }
 
+TEST_F(PublicationExchangeTest, PrefixThatMovesFromTheRosterToAPublicationStaysProtected) {
+  const Prefix prefix = members_[0].prefixes.at(0);
+  RosterHolder holder(make_test_roster(members_));
+  PrefixAuthority authority(loop_, executor_, holder, get_node(1).exchange, nullptr);
+  holder.subscribe_to_members([&] { authority.validate_moved_prefixes(); });
+  int change_count = 0;
+  holder.subscribe([&] {
+    ++change_count;
+    EXPECT_TRUE(holder.get()->may_protect({1}, prefix));
+    const MonitoredPrefixes monitored = holder.get()->list_monitored_prefixes({1});
+    EXPECT_THAT(monitored.own, testing::Contains(prefix));
+    EXPECT_THAT(holder.get()->list_monitored_prefixes({2}).alliance, testing::Contains(prefix));
+  });
+  publish_prefixes(1, {prefix});
+  members_[0].grants.push_back(prefix);
+  members_[0].prefixes.clear();
+  holder.set(make_test_roster(members_, 2));
+  loop_.run_for(2s);
+  EXPECT_GT(change_count, 0);
+  EXPECT_TRUE(authority.is_current());
+}
+
 TEST_F(PublicationExchangeTest, ReplayedOrForgedPublicationChangesNothingAlsoAfterARestart) {
   connect_chain({1, 2, 3});
   publish_prefixes(1, parse_prefixes({"10.1.1.0/24"}));
