@@ -11,10 +11,14 @@ TCP keepalives end a dead session after 8 s, before the 10 s after which an inte
 Answering after an acknowledged keepalive was rejected: the router's data may still await a retransmission.
 
 **Failed attempt:** A session that ended also published its last second's changes. A tester showed that a paused replica then replaced the current table with its stale one, and that
-a Peer Down before a Termination withdrew all prefixes. That part is undone, so those changes await the next session. With a fixed 10 minutes between refreshes, a second conflict lasted that long.
+a Peer Down before a Termination withdrew all prefixes. That part is undone. With a fixed 10 minutes between refreshes, a second conflict lasted that long.
 
-**Left:** A replica that resumes can still publish before it reads its session's end. In the tester's two pauses, the table was then wrong for 0 and 21 s (20 and 59 s before the undoing; 0 s before the fix).
+**Second fix:** A replica that resumed still published before it read its session's end, and the table was wrong for up to 21 s. A publication and a transfer's end now wait until the loop
+has run for 100 ms without a pause or unread input. A session that ends publishes its last announcements as an [amendment](bug-bmp-partial-table.md), and only to this replica's own publication. It withdraws nothing.
 
-**Cost:** One keepalive a second per idle session. Replicas with different filters each make the router send its table again, at intervals that double up to 10 minutes.
+**Left:** If the path is cut silently during a pause, the resumed replica publishes what it had received, unless the keepalive has ended the session.
 
-**Tests:** `BmpStationTest.SilentSessionDoesNotReplaceAnotherReplicasPublication`, `EndedSessionDoesNotReplaceAnotherReplicasPublication`. The keepalive and the closing have no test.
+**Cost:** A change is published 100 ms later. One keepalive a second per idle session. Replicas with different filters each make the router send its table again, at intervals that double up to 10 minutes.
+
+**Tests:** `BmpStationTest.SilentSessionDoesNotReplaceAnotherReplicasPublication`, `EndedSessionDoesNotReplaceAnotherReplicasPublication`, `EndedSessionDoesNotReplaceAPublicationThatIsInTransit`,
+`LastAnnouncementOfASessionIsPublished`, `PeerDownBeforeATerminationWithdrawsNothing`. The keepalive, the closing and the pause have no test.

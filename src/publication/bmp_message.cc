@@ -13,6 +13,7 @@ constexpr uint32_t kUnicastSafi = 1;
 enum BgpType : uint8_t { kBgpOpen = 1, kBgpUpdate = 2 };
 enum BmpPeerType : uint8_t { kGlobalPeer = 0, kLocalRibPeer = 3 };
 enum BmpPeerFlag : uint8_t { kPostPolicyFlag = 0x40, kTwoOctetFlag = 0x20, kOutboundFlag = 0x10 };
+constexpr uint32_t kExtendedLengthFlag = 0x10;
 enum PathAttribute : uint8_t {
   kAsPathAttribute = 2,
   kCommunitiesAttribute = 8,
@@ -115,6 +116,12 @@ void read_origin(FieldReader path, size_t asn_bytes, BgpUpdate& update) {
   }
 }
 
+// `address` has 16 bytes, of which an IPv4 address takes the last 4.
+bool is_link_local_peer(std::string_view address) {
+  return (address.starts_with('\xfe') && (uint8_t(address[1]) & 0xc0) == 0x80) ||
+         address.starts_with(std::string(12, '\0') + "\xa9\xfe");
+}
+
 }  // namespace
 
 Result<std::optional<BmpMessage>> parse_bmp_message(std::string_view input) {
@@ -141,10 +148,14 @@ Result<BmpPeer> parse_bmp_peer(const BmpMessage& message) {
   const uint32_t flags = reader.read_integer(1);
   const std::string_view distinguisher = reader.read_bytes(8);
   const std::string_view address = reader.read_bytes(16);
-  reader.read_bytes(16);  // The ASN, the BGP identifier and the time.
+  const std::string_view asn_and_identifier = reader.read_bytes(8);
+  reader.read_bytes(8);  // The time.
   if (is_malformed) return make_input_error("a per-peer header has only {} bytes", body.size());
   BmpPeer peer{.id = std::string(1, char(type)).append(distinguisher).append(address),
                .payload = reader.get_remainder()};
+  // Each interface may have a peer with this address. Any other address identifies its peer alone,
+  // also in a Peer Down whose BGP identifier is already reset.
+  if (is_link_local_peer(address)) peer.id.append(asn_and_identifier);
   // A Peer Up or Peer Down applies to all tables of the session (RFC 8671, section 6.3).
   const bool is_outbound =
       message.type == BmpMessageType::kRouteMonitoring && (flags & kOutboundFlag) != 0;
@@ -172,7 +183,6 @@ Result<PathIdFamilies> parse_peer_up(const BmpPeer& peer) {
 }
 
 Result<BgpUpdate> parse_route_monitoring(const BmpPeer& peer, PathIdFamilies has_path_ids) {
-  constexpr uint32_t kExtendedLengthFlag = 0x10;
   constexpr Asn kTransitionAsn{23456};
   bool is_malformed = false;
   FieldReader message(peer.payload, is_malformed);
@@ -205,6 +215,28 @@ Result<BgpUpdate> parse_route_monitoring(const BmpPeer& peer, PathIdFamilies has
     return make_input_error("an UPDATE of {} bytes is malformed", peer.payload.size());
   if (update.origin == kTransitionAsn) update.origin = four_octet_path.origin;
   return update;
+}
+
+Result<BgpUpdateScope> parse_update_scope(const BmpPeer& peer) {
+  bool is_malformed = false;
+  FieldReader message(peer.payload, is_malformed);
+  FieldReader body = read_bgp_body(message, kBgpUpdate);
+  BgpUpdateScope scope;
+  bool has_content = body.read_sized_field(2).has_input();
+  for (FieldReader attributes = body.read_sized_field(2); attributes.has_input();) {
+    const uint32_t flags = attributes.read_integer(1);
+    const uint32_t type = attributes.read_integer(1);
+    FieldReader value = attributes.read_sized_field((flags & kExtendedLengthFlag) != 0 ? 2 : 1);
+    if (type == kReachableAttribute || type == kUnreachableAttribute) {
+      scope.afi = value.read_integer(2);
+      scope.safi = value.read_integer(1);
+    }
+    has_content |= type != kUnreachableAttribute || value.has_input();
+  }
+  if (is_malformed)
+    return make_input_error("an UPDATE of {} bytes is malformed", peer.payload.size());
+  scope.is_end_of_rib = !has_content && !body.has_input();
+  return scope;
 }
 
 }  // namespace bifrost

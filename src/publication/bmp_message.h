@@ -57,11 +57,19 @@ struct BgpUpdate {
   std::vector<std::string_view> communities;  // Standard and large ones, in their wire format.
 };
 
+struct BgpUpdateScope {
+  uint32_t afi = 1;
+  uint32_t safi = 1;
+  bool is_end_of_rib = false;  // RFC 4724, section 2.
+};
+
 // Returns the first message of `input`, or nullopt if it is incomplete.
 Result<std::optional<BmpMessage>> parse_bmp_message(std::string_view input);
 Result<BmpPeer> parse_bmp_peer(const BmpMessage& message);
 // These take the peer of a Peer Up and of a Route Monitoring message.
 Result<PathIdFamilies> parse_peer_up(const BmpPeer& peer);
 Result<BgpUpdate> parse_route_monitoring(const BmpPeer& peer, PathIdFamilies has_path_ids);
+// For a Route Monitoring message of any table and address family.
+Result<BgpUpdateScope> parse_update_scope(const BmpPeer& peer);
 
 }  // namespace bifrost

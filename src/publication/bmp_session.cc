@@ -27,11 +27,6 @@ bool has_large_path_id(const BgpUpdate& update) {
 
 }  // namespace
 
-BmpSession::BmpSession(RouteFilter filter, const std::vector<Prefix>& retained_prefixes)
-    : filter_(std::move(filter)) {
-  for (const Prefix& prefix : retained_prefixes) routes_.insert(routes_.end(), {prefix});
-}
-
 Result<size_t> BmpSession::consume_input(std::string_view input) {
   for (size_t offset = 0;;) {
     BIFROST_ASSIGN(const auto message, parse_bmp_message(input.substr(offset)));
@@ -39,12 +34,34 @@ Result<size_t> BmpSession::consume_input(std::string_view input) {
     if (message->type == BmpMessageType::kTermination)
       return make_error(ErrorCode::kUnavailable, "the router has ended the session");
     if (!handle_message(*message)) ++counters_.malformed_count;
-    if (routes_.size() > kMaxBmpRouteCount || peers_.size() > kMaxBmpPeerCount) {
+    const size_t route_count = routes_.size() + withdrawn_prefixes_.size() + complete_ribs_.size();
+    if (route_count > kMaxBmpRouteCount || peers_.size() > kMaxBmpPeerCount) {
       return make_error(ErrorCode::kTooLarge, "{} routes or {} peers exceed the limit of {} or {}",
-                        routes_.size(), peers_.size(), kMaxBmpRouteCount, kMaxBmpPeerCount);
+                        route_count, peers_.size(), kMaxBmpRouteCount, kMaxBmpPeerCount);
     }
     offset += message->size;
   }
+}
+
+// Includes the tables and families that give no prefix, since a router may send those first.
+void BmpSession::track_transfer(const BmpPeer& header) {
+  const Result<BgpUpdateScope> scope = parse_update_scope(header);
+  if (!scope) return;
+  RibKey key{header.id, header.table, scope->afi, scope->safi};
+  if (complete_ribs_.contains(key)) return;
+  ++counters_.transfer_update_count;
+  if (scope->is_end_of_rib) complete_ribs_.insert(std::move(key));
+}
+
+bool BmpSession::awaits_other_peer(const std::string& peer_id, bool is_ipv6) const {
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    const auto is_complete = [&](BmpTable table) {
+      return complete_ribs_.contains({entry.first, table, is_ipv6 ? 2 : 1, 1});
+    };
+    return entry.first != peer_id && !is_complete(BmpTable::kPostPolicy) &&
+           !is_complete(BmpTable::kLocal) &&
+           !(filter_.includes_pre_policy && is_complete(BmpTable::kPrePolicy));
+  });
 }
 
 Result<> BmpSession::handle_message(const BmpMessage& message) {
@@ -52,9 +69,10 @@ Result<> BmpSession::handle_message(const BmpMessage& message) {
   if (message.type != kRouteMonitoring && message.type != kPeerUp && message.type != kPeerDown)
     return {};
   BIFROST_ASSIGN(const BmpPeer header, parse_bmp_peer(message));
+  if (is_partial_ && message.type == kRouteMonitoring) track_transfer(header);
   if (header.table == BmpTable::kOther) return {};
   if (message.type == kPeerDown) {
-    if (const auto peer = peers_.extract(header.id)) remove_routes(peer.mapped().index);
+    remove_peer(header.id);
     return {};
   }
   Peer& peer = peers_[header.id];
@@ -102,9 +120,13 @@ Result<> BmpSession::handle_update(const BmpPeer& header, const Peer& peer) {
     if (!had_prefix && !is_present) return;
     if (is_present) {
       routes_.insert(route);
-      counters_.confirmed_count += routes_.erase({path.prefix});
+      withdrawn_prefixes_.erase(path.prefix);
     } else {
       routes_.erase(route);
+      if (is_partial_ && !has_prefix(path.prefix) &&
+          !awaits_other_peer(header.id, path.prefix.address.is_ipv6)) {
+        withdrawn_prefixes_.insert(path.prefix);
+      }
     }
     counters_.change_count += has_prefix(path.prefix) != had_prefix;
   };
@@ -127,13 +149,35 @@ bool BmpSession::has_prefix(const Prefix& prefix) const {
   return route != routes_.end() && route->prefix == prefix;
 }
 
-void BmpSession::remove_routes(uint32_t peer_index) {
-  counters_.change_count +=
-      std::erase_if(routes_, [&](const Route& route) { return route.peer_index == peer_index; });
+void BmpSession::remove_peer(const std::string& peer_id) {
+  const auto peer = peers_.extract(peer_id);
+  if (!peer) return;
+  auto rib = complete_ribs_.lower_bound({peer_id, BmpTable{}, 0, 0});
+  while (rib != complete_ribs_.end() && std::get<0>(*rib) == peer_id)
+    rib = complete_ribs_.erase(rib);
+  const std::array records_withdrawals{is_partial_ && !awaits_other_peer(peer_id, false),
+                                       is_partial_ && !awaits_other_peer(peer_id, true)};
+  for (auto route = routes_.begin(); route != routes_.end();) {
+    if (route->peer_index != peer.mapped().index) {
+      ++route;
+      continue;
+    }
+    const Prefix prefix = route->prefix;
+    route = routes_.erase(route);
+    ++counters_.change_count;
+    if (records_withdrawals[prefix.address.is_ipv6 ? 1 : 0] && !has_prefix(prefix))
+      withdrawn_prefixes_.insert(prefix);
+  }
 }
 
-void BmpSession::drop_retained_prefixes() {
-  remove_routes(0);
+void BmpSession::finish_transfer() {
+  is_partial_ = false;
+  complete_ribs_.clear();
+  withdrawn_prefixes_.clear();
+}
+
+std::vector<Prefix> BmpSession::list_withdrawn_prefixes() const {
+  return {withdrawn_prefixes_.begin(), withdrawn_prefixes_.end()};
 }
 
 std::vector<Prefix> BmpSession::list_prefixes() const {

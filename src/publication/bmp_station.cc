@@ -9,9 +9,20 @@ namespace bifrost {
 namespace {
 
 constexpr Duration kBmpPublicationInterval = 1s;
-// BMP does not mark the end of a router's whole table. It has ended once no retained prefix has
-// arrived for this long.
+// BMP marks the end of each peer's table and family, but not which of them follow. The transfer has
+// ended once none of its updates has arrived for this long.
 constexpr Duration kRetentionTimeout = 10s;
+// For a router that sends no update, or that sends updates without a pause and no End-of-RIB.
+constexpr Duration kMaxTransferDuration = 30min;
+// Lets the loop read what follows a change in the socket, such as the session's end.
+constexpr Duration kInputReadDelay = 100ms;
+// A timer that is later than this shows a pause of the process.
+constexpr Duration kMaxTimerLateness = 1s;
+// TcpStream reads at most this much at a time.
+constexpr size_t kBacklogInputBytes = 64 << 10;
+// Yields the time of the current publication. The time 0 is that of an orphaned source's
+// withdrawal.
+constexpr uint64_t kAmendmentTimeUs = 1;
 // Below kRetentionTimeout, so that an interrupted transfer is not taken for the whole table.
 constexpr Duration kBmpKeepaliveTimeout = 8s;
 // A change reaches the replicas at different times.
@@ -24,13 +35,40 @@ std::string format_bmp_source(const IpAddress& router) {
   return fmt::format("{}{}", kBmpSourcePrefix, router);
 }
 
+uint64_t get_wall_time_us(const EventLoop& loop) {
+  return loop.wall_now().time_since_epoch() / 1us;
+}
+
+std::string get_payload(const Publication* publication) {
+  return publication != nullptr ? publication->message.payload() : std::string();
+}
+
+struct TableUpdate {
+  uint64_t time_us = kAmendmentTimeUs;
+  ChunkList chunks;  // Those to amend, and then the result.
+  std::vector<Prefix> announced;
+  std::vector<Prefix> withdrawn;
+};
+
+void apply_table_update(TableUpdate& update) {
+  std::vector<Prefix> retained;
+  std::ranges::set_difference(join_chunks(update.chunks), update.withdrawn,
+                              std::back_inserter(retained));
+  std::vector<Prefix> united;
+  std::ranges::set_union(update.announced, retained, std::back_inserter(united));
+  update.chunks = split_into_chunks(united);
+}
+
 }  // namespace
 
 BmpStation::Router::Router(BmpStation& station, const IpAddress& router_address)
     : address(router_address),
       source(format_bmp_source(address)),
       task(station.loop_, kBmpPublicationInterval, [this, &station](std::function<void()> on_done) {
-        station.start_publication(*this, std::move(on_done));
+        station.schedule_after_input(*this, publication_timer, kInputReadDelay,
+                                     [this, &station, on_done = std::move(on_done)] {
+                                       station.start_publication(*this, on_done);
+                                     });
       }) {}
 
 BmpStation::BmpStation(AsioLoop& loop, BackgroundExecutor run_in_background, BmpConfig config,
@@ -105,22 +143,24 @@ void BmpStation::accept_connection(std::unique_ptr<TcpStream> stream) {
                           fmt::format("refused BMP from {}, which bmp.routers lacks", host));
   }
   Router& router = entry->second;
-  const Publication* published = exchange_.find_own_publication(router.source);
-  router.session.emplace(get_filter(),
-                         published ? join_chunks(published->chunks) : std::vector<Prefix>());
+  router.session.emplace(get_filter());
+  router.published_change_count = 0;
+  router.final_prefixes.clear();
+  router.transfer_deadline = loop_.now() + kMaxTransferDuration;
   router.stream = std::move(stream);
   router.stream->enable_keepalive(kBmpKeepaliveTimeout);
   router.stream->start(
       {.on_data = [this, &router](std::string_view input) { return handle_input(router, input); },
        .on_closed = [this,
                      &router](const Error& error) { close_connection(router, error.message); }});
-  extend_retention(router);
+  extend_retention(router, kMaxTransferDuration);
   spdlog::info("router {} has connected by BMP", router.address);
   update_gauge();
   clear_warning(router.source);
 }
 
 size_t BmpStation::handle_input(Router& router, std::string_view input) {
+  router.backlog_time = input.size() >= kBacklogInputBytes ? loop_.now() : TimePoint::min();
   const BmpSession::Counters before = router.session->get_counters();
   const Result<size_t> consumed_count = router.session->consume_input(input);
   const BmpSession::Counters& after = router.session->get_counters();
@@ -129,7 +169,10 @@ size_t BmpStation::handle_input(Router& router, std::string_view input) {
     close_connection(router, consumed_count.error().message);
     return input.size();
   }
-  if (after.confirmed_count != before.confirmed_count) extend_retention(router);
+  if (after.transfer_update_count != before.transfer_update_count &&
+      loop_.now() < router.transfer_deadline) {
+    extend_retention(router, kRetentionTimeout);
+  }
   if (after.malformed_count != before.malformed_count) {
     static FaultCounter counter("bmp_malformed_total", "Reads with a malformed BMP message.");
     counter.record(loop_, "skipped a malformed BMP message of router {}", router.address);
@@ -137,11 +180,19 @@ size_t BmpStation::handle_input(Router& router, std::string_view input) {
   return *consumed_count;
 }
 
-void BmpStation::extend_retention(Router& router) {
-  router.is_retaining = true;
-  router.retention_timer = loop_.schedule(kRetentionTimeout, [&router] {
-    router.is_retaining = false;
-    router.session->drop_retained_prefixes();
+void BmpStation::schedule_after_input(Router& router, Timer& timer, Duration delay,
+                                      std::function<void()> callback) {
+  const TimePoint deadline = loop_.now() + delay + kMaxTimerLateness;
+  timer = loop_.schedule(delay, [this, &router, &timer, deadline, callback = std::move(callback)] {
+    if (loop_.now() <= deadline && loop_.now() >= router.backlog_time + kInputReadDelay)
+      return callback();
+    schedule_after_input(router, timer, kInputReadDelay, callback);
+  });
+}
+
+void BmpStation::extend_retention(Router& router, Duration timeout) {
+  schedule_after_input(router, router.retention_timer, timeout, [&router] {
+    router.session->finish_transfer();
     router.task.request_run();
     const BmpSession::Counters& counters = router.session->get_counters();
     if (counters.monitored_update_count > 0 || counters.ignored_pre_policy_count == 0) return;
@@ -158,30 +209,44 @@ void BmpStation::close_connection(Router& router, std::string_view cause) {
                           router.address, cause));
   router.retention_timer.cancel();
   router.comparison_timer.cancel();
+  if (router.session &&
+      router.session->get_counters().change_count != router.published_change_count) {
+    router.final_prefixes = router.session->list_prefixes();
+  }
   router.session.reset();
   router.stream.reset();
   update_gauge();
 }
 
 void BmpStation::start_publication(Router& router, std::function<void()> on_done) {
-  // The table of a session that has ended may be older than the latest publication.
-  if (!router.session) return on_done();
-  const auto chunks = std::make_shared<ChunkList>();
   const Publication* published = exchange_.find_own_publication(router.source);
-  // A publication may have arrived since the connection, for example after the loss of a disk.
-  if (router.is_retaining && published != nullptr &&
-      published->content.manager() != exchange_.get_local_node().name) {
-    *chunks = published->chunks;
+  const auto update = std::make_shared<TableUpdate>();
+  if (router.session) {
+    update->announced = router.session->list_prefixes();
+    update->withdrawn = router.session->list_withdrawn_prefixes();
+    router.published_change_count = router.session->get_counters().change_count;
+  } else {
+    // It withdraws nothing, since a router that shuts down ends its BGP sessions first. Another
+    // replica's publication may be later than the session's end.
+    update->announced = std::exchange(router.final_prefixes, {});
+    if (update->announced.empty() ||
+        (published != nullptr && published->content.manager() != exchange_.get_local_node().name)) {
+      return on_done();
+    }
   }
-  const auto prefixes = std::make_shared<std::vector<Prefix>>(router.session->list_prefixes());
+  if (router.session && !router.session->is_partial()) {
+    update->time_us = get_wall_time_us(loop_);
+  } else if (published != nullptr) {
+    update->chunks = published->chunks;
+  }
   run_in_background_(
-      [chunks, prefixes] {
-        std::vector<Prefix> united;
-        std::ranges::set_union(*prefixes, join_chunks(*chunks), std::back_inserter(united));
-        *chunks = split_into_chunks(united);
-      },
-      [this, &router, chunks, on_done = std::move(on_done)] {
-        publish_source(router.source, std::move(*chunks));
+      [update] { apply_table_update(*update); },
+      [this, &router, update, payload = get_payload(published), on_done = std::move(on_done)] {
+        if (payload == get_payload(exchange_.find_own_publication(router.source))) {
+          publish_source(router.source, update->time_us, std::move(update->chunks));
+        } else {
+          router.task.request_run();  // The new publication may be later than `update`.
+        }
         on_done();
       });
 }
@@ -195,9 +260,9 @@ void BmpStation::handle_publication(const std::string& source) {
   const NodeId writer{local_node.asn, Role::kManager, published->content.manager()};
   if (router == routers_.end()) {
     if (writer == local_node || !roster_.get()->check_membership(writer))
-      publish_source(source, {});
+      publish_source(source, get_wall_time_us(loop_), {});
   } else if (!router->second.session) {
-    if (!published->signing_key) publish_source(source, published->chunks);
+    if (!published->signing_key) publish_source(source, get_wall_time_us(loop_), published->chunks);
   } else if (!published->signing_key) {
     router->second.task.request_run();
   } else {
@@ -211,7 +276,7 @@ void BmpStation::handle_publication(const std::string& source) {
 // Either table may be the stale one. The router sends its current table on the next connection.
 void BmpStation::refresh_conflicting_table(Router& router) {
   const Publication* published = exchange_.find_own_publication(router.source);
-  if (published == nullptr || router.is_retaining || !router.task.is_idle() ||
+  if (published == nullptr || router.session->is_partial() || !router.task.is_idle() ||
       join_chunks(published->chunks) == router.session->list_prefixes()) {
     return;
   }
@@ -225,10 +290,9 @@ void BmpStation::refresh_conflicting_table(Router& router) {
                                published->content.manager()));
 }
 
-void BmpStation::publish_source(const std::string& source, ChunkList chunks) {
+void BmpStation::publish_source(const std::string& source, uint64_t time_us, ChunkList chunks) {
   is_publishing_ = true;
-  const Result<> result = exchange_.publish_prefixes(
-      source, loop_.wall_now().time_since_epoch() / 1us, std::move(chunks));
+  const Result<> result = exchange_.publish_prefixes(source, time_us, std::move(chunks));
   is_publishing_ = false;
   result ? clear_warning("publish_" + source)
          : set_warning("publish_" + source,

@@ -2,6 +2,10 @@
 // replica that the router reaches may publish them. While none is connected, they stay in force: a
 // flood that breaks the connection must not end its own limits. A session may be stale
 // without a sign, so a replica publishes only what it has just received.
+//
+// Only a complete and current table replaces a publication, under the present time. A partial
+// table, or that of a session that has ended, amends the publication and keeps its time. It thus
+// loses to any later table that this replica has not received yet.
 #pragma once
 
 #include "publication/bmp_session.h"
@@ -38,7 +42,11 @@ class BmpStation {
     std::unique_ptr<TcpStream> stream;
     std::optional<BmpSession> session;
     Timer retention_timer;
-    bool is_retaining = false;
+    TimePoint transfer_deadline;
+    TimePoint backlog_time = TimePoint::min();  // Of the latest read, if it has left input unread.
+    Timer publication_timer;
+    uint64_t published_change_count = 0;
+    std::vector<Prefix> final_prefixes;  // Of a session that has ended with unpublished changes.
     Timer comparison_timer;
     TimePoint next_refresh_time = TimePoint::min();
     Duration refresh_interval{};
@@ -49,12 +57,15 @@ class BmpStation {
   void update_gauge() const;
   void accept_connection(std::unique_ptr<TcpStream> stream);
   size_t handle_input(Router& router, std::string_view input);
-  void extend_retention(Router& router);
+  // Runs `callback` after `delay`, or later, once the router's pending input has been read.
+  void schedule_after_input(Router& router, Timer& timer, Duration delay,
+                            std::function<void()> callback);
+  void extend_retention(Router& router, Duration timeout);
   void close_connection(Router& router, std::string_view cause);
   void start_publication(Router& router, std::function<void()> on_done);
   void handle_publication(const std::string& source);
   void refresh_conflicting_table(Router& router);
-  void publish_source(const std::string& source, ChunkList chunks);
+  void publish_source(const std::string& source, uint64_t time_us, ChunkList chunks);
 
   AsioLoop& loop_;
   BackgroundExecutor run_in_background_;

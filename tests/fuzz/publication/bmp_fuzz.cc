@@ -11,8 +11,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                            .origins = {{1}, {65001}, {65011}},
                            .communities = {std::string("\0\1\0\2", 4)},
                            .includes_pre_policy = true};
-  BmpSession whole(filter, {});
-  BmpSession split(filter, {});
+  BmpSession whole(filter);
+  BmpSession split(filter);
   const Result<size_t> consumed_count = whole.consume_input(input);
   if (const Result<size_t> offset = split.consume_input(input.substr(0, size / 2)))
     std::ignore = split.consume_input(input.substr(*offset));

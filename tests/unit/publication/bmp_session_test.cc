@@ -36,7 +36,7 @@ class BmpSessionTest : public testing::Test {
   RouteFilter filter_{.local_asn = {1},
                       .origins = {{1}, {65001}, {4'200'000'000}},
                       .communities = {*parse_community("1:100"), *parse_large_community("1:2:3")}};
-  BmpSession session_{filter_, {}};
+  BmpSession session_{filter_};
 };
 
 TEST_F(BmpSessionTest, SelectsRoutesByOriginOrCommunity) {
@@ -76,6 +76,20 @@ TEST_F(BmpSessionTest, PrefixLastsUntilItsLastRouteEnds) {
   EXPECT_EQ(session_.get_counters().change_count, 2);
 }
 
+TEST_F(BmpSessionTest, PeersWithOneLinkLocalAddressDifferByTheirIdentifiers) {
+  const auto send_message = [&](BmpMessageType type, const std::string& payload, char identifier) {
+    std::string message = encode_bmp(type, payload, 2, kPostPolicy | 0x80);
+    message.replace(16, 2, "\xfe\x80");
+    message[39] = identifier;
+    send_bytes(message);
+  };
+  send_message(BmpMessageType::kRouteMonitoring, encode_update("", kPathFrom65001, "180a0001"), 1);
+  send_message(BmpMessageType::kRouteMonitoring, encode_update("", kPathFrom65001, "180a0002"), 2);
+  // FRR sends a Peer Down with the identifier 0 before each Peer Up.
+  for (const char identifier : {0, 1}) send_message(BmpMessageType::kPeerDown, "\x04", identifier);
+  expect_prefixes({"10.0.2.0/24"});
+}
+
 TEST_F(BmpSessionTest, ReadsPathIdentifiersThatTheSessionNegotiated) {
   const auto encode_open = [](const char* mode) {
     return encode_bgp(1,
@@ -99,13 +113,37 @@ TEST_F(BmpSessionTest, SkipsAMalformedUpdateAndEndsAtAMalformedHeader) {
     EXPECT_FALSE(session_.consume_input(decode_hex(header)));
 }
 
-TEST_F(BmpSessionTest, RetainedPrefixLastsOnlyIfTheRouterAnnouncesItAgain) {
-  BmpSession session(filter_, parse_prefixes({"10.0.1.0/24", "10.0.2.0/24"}));
-  ASSERT_TRUE(session.consume_input(
-      encode_bmp(BmpMessageType::kRouteMonitoring, encode_update("", kPathFrom65001, "180a0001"))));
-  EXPECT_EQ(session.list_prefixes().size(), 2);
-  session.drop_retained_prefixes();
-  EXPECT_EQ(session.list_prefixes(), parse_prefixes({"10.0.1.0/24"}));
+TEST_F(BmpSessionTest, TransferIncludesEveryUpdateUpToItsFamilysEndOfRib) {
+  const auto is_transferred = [&](const std::string& update, uint8_t peer, uint8_t flags) {
+    const uint64_t count = session_.get_counters().transfer_update_count;
+    send_update(update, peer, flags);
+    return session_.get_counters().transfer_update_count > count;
+  };
+  const std::string transit_route = encode_update("", kPathFrom65002, "180a0001");
+  const std::string ipv6_withdrawal = encode_update("", "800f0a 000201 3020010db80001", "");
+  EXPECT_TRUE(is_transferred(transit_route, 1, kPostPolicy));
+  EXPECT_TRUE(is_transferred(encode_update("", "", ""), 1, kPostPolicy));
+  EXPECT_FALSE(is_transferred(transit_route, 1, kPostPolicy));
+  EXPECT_TRUE(is_transferred(transit_route, 1, 0));
+  EXPECT_TRUE(is_transferred(transit_route, 2, kPostPolicy));
+  EXPECT_TRUE(is_transferred(ipv6_withdrawal, 1, kPostPolicy));
+  EXPECT_TRUE(is_transferred(encode_update("", "800f03 000201", ""), 1, kPostPolicy));
+  EXPECT_FALSE(is_transferred(ipv6_withdrawal, 1, kPostPolicy));
+  session_.finish_transfer();
+  EXPECT_FALSE(is_transferred(transit_route, 2, kPostPolicy));
+}
+
+TEST_F(BmpSessionTest, PartialTableWithdrawsNoPrefixThatAnotherPeerMayStillAnnounce) {
+  send_update(encode_update("", kPathFrom65001, "180a0001 180a0002 180a0003 180a0004"), 1);
+  send_update(encode_update("", kPathFrom65001, "180a0004"), 2);
+  send_update(encode_update("180a0001", "", ""), 1);
+  EXPECT_THAT(session_.list_withdrawn_prefixes(), testing::IsEmpty());
+  send_update(encode_update("", "", ""), 2);
+  send_update(encode_update("180a0002", "", ""), 1);
+  send_bytes(encode_bmp(BmpMessageType::kPeerDown, "\x04", 1));
+  EXPECT_EQ(session_.list_withdrawn_prefixes(), parse_prefixes({"10.0.2.0/24", "10.0.3.0/24"}));
+  send_update(encode_update("", kPathFrom65001, "180a0002"), 2);
+  EXPECT_EQ(session_.list_withdrawn_prefixes(), parse_prefixes({"10.0.3.0/24"}));
 }
 
 TEST_F(BmpSessionTest, ReadsAmbiguousPrefixesOfARouterThatOmitsPathIdentifiers) {

@@ -1,7 +1,5 @@
 #include "publication/bmp_station.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "tests/unit/publication/bmp_encoding.h"
 #include "tests/unit/publication/publication_fixture.h"
 
@@ -41,6 +39,10 @@ class BmpStationTest : public PublicationTest {
     }
     loop_.run_for(3s);
   }
+  void publish_table(uint32_t number, uint64_t time_us, const std::vector<std::string>& prefixes) {
+    ASSERT_TRUE(get_node(number).exchange.publish_prefixes(
+        kSource, time_us, split_into_chunks(parse_prefixes(prefixes))));
+  }
   std::vector<Prefix> list_published() {
     const Publication* publication = get_node(11).exchange.find_own_publication(kSource);
     return publication != nullptr ? join_chunks(publication->chunks) : std::vector<Prefix>();
@@ -74,11 +76,51 @@ TEST_F(BmpStationTest, EndedSessionDoesNotReplaceAnotherReplicasPublication) {
   EXPECT_EQ(list_published(), later_table);
 }
 
-TEST_F(BmpStationTest, KnownIssueLastChangeOfASessionAwaitsTheNextSession) {
+TEST_F(BmpStationTest, LastAnnouncementOfASessionIsPublished) {
+  router_->write(announcement_ + encode_bmp(BmpMessageType::kTermination, ""));
+  run_until_published(30s);
+  EXPECT_EQ(list_published(), parse_prefixes({"10.1.1.0/24"}));
+}
+
+TEST_F(BmpStationTest, PeerDownBeforeATerminationWithdrawsNothing) {
+  router_->write(announcement_);
+  run_until_published(30s);
+  router_->write(encode_bmp(BmpMessageType::kPeerDown, "\x04") +
+                 encode_bmp(BmpMessageType::kTermination, ""));
+  run_until_published(1200ms);
+  EXPECT_EQ(list_published(), parse_prefixes({"10.1.1.0/24"}));
+}
+
+TEST_F(BmpStationTest, PartialTableDoesNotReplaceAPublicationThatIsInTransit) {
+  publish_table(1, 10, {"10.1.2.0/24"});
+  loop_.run_for(3s);
+  publish_table(11, 20, {"10.1.1.0/24"});
+  router_->write(announcement_);
+  run_until_published(30s);
+  EXPECT_EQ(list_published(), parse_prefixes({"10.1.1.0/24"}));
+}
+
+TEST_F(BmpStationTest, EndedSessionDoesNotReplaceAPublicationThatIsInTransit) {
+  publish_table(1, 10, {"10.1.2.0/24"});
+  loop_.run_for(3s);
+  publish_table(11, 20, {"10.1.3.0/24"});
   router_->write(announcement_ + encode_bmp(BmpMessageType::kTermination, ""));
   run_until_published(1200ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_published(), parse_prefixes({"10.1.1.0/24"})),
-                          "list_published");
+  EXPECT_EQ(list_published(), parse_prefixes({"10.1.3.0/24"}));
+}
+
+TEST_F(BmpStationTest, PartialTableKeepsAnotherReplicasPrefixesInEveryPublication) {
+  router_->write(announcement_);
+  run_until_published(30s);
+  publish_table(11, 20, {"10.1.1.0/24", "10.1.2.0/24"});
+  loop_.run_for(3s);
+  for (const char* nlri : {"180a0103", "180a0104"}) {
+    router_->write(
+        encode_bmp(BmpMessageType::kRouteMonitoring, encode_update("", kPathFrom65001, nlri)));
+    run_until_published(30s);
+  }
+  EXPECT_EQ(list_published(),
+            parse_prefixes({"10.1.1.0/24", "10.1.2.0/24", "10.1.3.0/24", "10.1.4.0/24"}));
 }
 
 }  // namespace
