@@ -18,6 +18,9 @@ That depended on `has_normal_packets`, which the provisional packets had set. Ev
 - Beside another signature, the rest of a provisionally learned vector is a plain group. If it is a signature because the profile is empty, its count excludes the other signatures.
 - With an empty profile, a flood from the member's own prefixes gets that signature before the whole vector, and keeps it under the rate test. Clients on the flooded links had lost 84 to 95%.
 
+A tester (a model) then showed that a flood with half internal sources was never limited: without normal packets, each of its two signatures took the other for the clients.
+Such a signature now has a normal ratio of 0 (schedule `half-internal-flood`).
+
 **Tests.** The schedules `provisional-clients-beside-signature`, `provisional-clients-beside-copies` and `unlearned-clients` of `ScheduleFilesTest`. Each broke a check before.
 The full size was not run again.
 

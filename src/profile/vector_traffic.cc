@@ -195,7 +195,8 @@ void VectorTraffic::add_signature(const TrafficFilter& signature) {
                        (static_cast<double>(reference.size()) - matched_count + kUnseenCountMargin);
   // Without a profile the ratio is near 1, which takes the flood's other signatures for clients.
   // `normal_pps` bounds the clients instead.
-  if (matched_count == 0 && get_unseen_pps() > 0 && can_lack_vector()) group.normal_ratio = 0;
+  if (matched_count == 0 && (get_unseen_pps() > 0 || reference.empty()) && can_lack_vector())
+    group.normal_ratio = 0;
   // The vector may be normal although the profile lacks it, and a narrower filter spares it.
   group.has_normal_packets |= get_unseen_pps() > 0 && signature != plain.filter;
   // A leased filter may match the clients, whose normal rate only a profile would give.
