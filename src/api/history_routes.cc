@@ -120,12 +120,12 @@ Result<> add_note(Manager& manager, const ApiCall& call) {
 
 void add_history_routes(std::vector<Route>& routes) {
   const auto add_read_route = [&](std::string_view path, auto handle,
-                                  std::vector<std::string_view> query_names = {}) {
+                                  const std::vector<std::string_view>& query_names = {}) {
     routes.push_back({.method = "GET",
                       .path = path,
                       .handle = handle,
                       .access = Access::kReadOnly,
-                      .query_names = std::move(query_names),
+                      .query_names = query_names,
                       .needs_history = true,
                       .scoped_access = ScopedAccess::kIncident});
   };
