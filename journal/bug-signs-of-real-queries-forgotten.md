@@ -8,7 +8,7 @@ where 0.1% of the queries matched, the rule was installed 5 to 8 times in 150 s.
 **Fix.** A match holds like the other signs. A driver inherits both signs from a report or a stored snapshot, and a coverage gap
 no longer hides `other_requests` there.
 
-**Cost.** Findings do not date a sign, so a takeover starts its 10 minutes again. A `shared_link` that a gap hides at the takeover
-must still be sampled again.
+**Cost.** Findings do not date a sign, so a takeover starts its 10 minutes again. So does a takeover during a gap, if the link is shared.
 
-**Test.** `MatchedQueryOnASharedLinkHolds`, `SignOfOtherRequestsOutlastsATakeover`, `GapDoesNotHideASignFromTheNextDriver`.
+**Test.** `MatchedQueryOnASharedLinkHolds`, `SignOfOtherRequestsOutlastsATakeover`, `GapDoesNotHideASignFromTheNextDriver`,
+`GapDoesNotHideAMatchedQueryFromTheNextDriver`.

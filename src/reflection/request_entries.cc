@@ -80,6 +80,17 @@ const wire::RateReport* find_rule_rates(const RequestOutcome& outcome, const Lin
                                                                       : nullptr;
 }
 
+// True if the probes of the victim's member have counted `rule` on each of its listed customer
+// links.
+bool has_own_counts(const RequestOutcome& outcome, const TrafficFilter& rule) {
+  const MemberObservation* member = outcome.result->find_member(outcome.result->get_origin());
+  return member != nullptr && std::ranges::all_of(member->links, [&](const LinkObservation& link) {
+           const wire::RateReport* rates = find_rule_rates(outcome, link, rule);
+           return link.kind != wire::LINK_KIND_CUSTOMER || !link.is_inbound() ||
+                  (rates != nullptr && rates->is_exact());
+         });
+}
+
 // Returns an upper bound on the rate of the victim's own queries that match `rule`.
 double bound_own_query_pps(const RequestOutcome& outcome, const TrafficFilter& rule) {
   const MemberObservation* member = outcome.result->find_member(outcome.result->get_origin());
@@ -192,7 +203,11 @@ void RequestEntries::record_counts(const EntryContext& context) {
     // At the victim's member, the customer links may carry the requests themselves.
     const bool has_own_queries =
         is_shared(key.link, context.now) && entry.risk != wire::REQUEST_RISK_SENT_BY_MEMBER;
-    const double own_pps = has_own_queries ? bound_own_query_pps(outcome, key.rule) : 0;
+    // A probe that has not answered leaves the earlier bound in place.
+    const double own_pps = entry.own_pps =
+        has_own_queries ? std::max(bound_own_query_pps(outcome, key.rule),
+                                   has_own_counts(outcome, key.rule) ? 0 : entry.own_pps)
+                        : 0;
     const bool lacks_probe = link ? rates == nullptr || link->has_missing_probe() : !is_counted;
     for (const auto& [lease_key, lease] : context.leases.find_link_leases(key.link)) {
       if (lease_key.rule != key.rule) continue;
@@ -354,6 +369,9 @@ void RequestEntries::inherit_sign(const LimitKey& key, wire::RequestRisk risk, T
     signs_[key.link].crossing_time = signs_[key.link].match_times[key.rule] = now;
   } else if (risk == wire::REQUEST_RISK_OTHER_REQUESTS && key.rule.upper_layer_length) {
     signs_[key.link].other_length_times[kUnknownRequestLength] = now;
+  } else if (risk == wire::REQUEST_RISK_COVERAGE_GAP) {
+    // The gap may hide a match, which counts only if the link turns out to be shared.
+    signs_[key.link].match_times[key.rule] = now;
   }
 }
 

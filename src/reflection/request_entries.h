@@ -21,6 +21,7 @@ struct RequestEntry {
   bool is_forgery_proven = false;
   double offered_pps = 0;
   double peak_pps = 0;
+  double own_pps = 0;    // Bounds the victim's own queries among `offered_pps`.
   TimePoint flood_time;  // The latest sign of the requests.
   TimePoint count_time;  // Of the latest answer of the link's probe, or of the rule's drop counter.
   TimePoint drop_time = TimePoint::min();  // When the rule's drop counter last changed.

@@ -75,6 +75,8 @@ bool LeaseController::MemberState::has_valid_nonce(TimePoint time) const {
 void LeaseController::apply_settings(const IncidentSettings& settings) {
   filter_ = settings.filter;
   scope_ = settings.members;
+  // An aggregate with a sole member replaces no lease on requests.
+  if (kind_ == LeaseKind::kSourceLimit) scope_.excluded_members.clear();
   may_lack_override_ = settings.may_lack_override;
   set_settings_version(settings.settings_version);
   lifted_links_.clear();

@@ -111,6 +111,19 @@ TEST_F(RequestRuleTest, AggregateForAFullMemberLeavesTheRulesOfItsHosts) {
   EXPECT_LT(measure_delivered_pps(*floods.front(), 30s), 5);
 }
 
+TEST_F(RequestRuleTest, RateOfAnAggregateLeavesTheRulesOfItsHosts) {
+  max_rules_ = 4;
+  start_alliance();
+  const std::vector<Flow*> floods = attack_hosts(3, {"b-edge2", "b-edge"}, 1000, 2s);
+  run_for(10s);
+  const std::vector<IncidentView> incidents = get_service().list_incidents();
+  const auto aggregate = std::ranges::find(incidents, "bifrost", &IncidentView::opened_by);
+  ASSERT_NE(aggregate, incidents.end());
+  id_ = aggregate->id;
+  set_tolerated_pps(100);
+  EXPECT_LT(measure_delivered_pps(*floods.front(), 90s), 5);
+}
+
 TEST_F(RequestRuleTest, HostsAreTargetsAgainIfTheSpoofersMemberRefusesTheirPrefix) {
   policies_['c'].defaults.min_ipv4_prefix_length = 28;
   start_alliance();
@@ -160,7 +173,9 @@ TEST_F(RequestRuleTest, OwnQueriesDoNotKeepAnOrderedRule) {
   run_for(1s);
   expect_request_links_throughout({"c-edge"}, 80s);
   forged.pps = 0;
-  run_for(80s);
+  run_for(30s);
+  kill_probe("a-victim@a");
+  run_for(50s);
   expect_request_links_throughout({}, 20s);
 }
 
@@ -195,6 +210,19 @@ TEST_F(RequestRuleTest, GapDoesNotHideASignFromTheNextDriver) {
   run_for(15s);
   kill_manager('a', 0);
   start_probe("a-edge@a");
+  EXPECT_EQ(count_installations(60s), 0);
+}
+
+TEST_F(RequestRuleTest, GapDoesNotHideAMatchedQueryFromTheNextDriver) {
+  add_queries(kViaSpoofer).spec.payload_sizes = {{1, {40, 60}}};
+  Flow& matched = add_queries_of_forged_length(kViaSpoofer);
+  start_alliance();
+  expect_no_automatic_limit(wire::REQUEST_RISK_SHARED_LINK);
+  matched.pps = 0;
+  kill_probe("a-edge2@a");
+  run_for(15s);
+  kill_manager('a', 0);
+  start_probe("a-edge2@a");
   EXPECT_EQ(count_installations(60s), 0);
 }
 
