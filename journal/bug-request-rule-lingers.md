@@ -8,6 +8,9 @@ with the victim's own queries on the link.
 **Fix.** Without the probe, a current drop counter that stands still ends the rule. On a shared link, counts and drops must exceed
 twice the victim's own matching queries, which its member counts in the same round.
 
+On real daemons, the rule beside real queries ended 99 and 100 s after the attack in two runs, and in simulated time within 80 s.
+Keeping the bound through a probe's outage did not change that. A late report of the attack's last drops is suspected.
+
 **Cost.** Forged requests below twice those queries, or without a probe below the rule's rate, keep no rule by their count.
 
 **Test.** `DropCounterEndsTheRuleWhileTheProbeIsDown`, `OwnQueriesDoNotKeepAnOrderedRule`.
