@@ -316,6 +316,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Aggregates
 
+- [Slow alerts for the hosts of a flooded prefix opened no aggregate](bug-slow-host-alerts-open-no-aggregate.md)
 - [A second flood on the same hosts got no aggregate](bug-second-flood-gets-no-aggregate.md)
 - [An aggregate closed its hosts' incidents early](bug-aggregate-closes-its-hosts.md)
 - [An aggregate dropped its alerts' ports](bug-aggregate-drops-ports.md)

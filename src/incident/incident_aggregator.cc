@@ -28,8 +28,18 @@ std::optional<TrafficFilter> IncidentAggregator::find_dense_aggregate(
     const IncidentRecord& incident) const {
   if (incident.sole_member) return std::nullopt;
   std::vector<FloodedTarget> targets;
-  for (const IncidentRecord* other : find_candidates()) {
-    if (!other->sole_member) targets.push_back({other->filter, other->is_aggregate});
+  // A flood can be within the budget of each host, and still exceed that of their prefix.
+  const auto has_flood_within_budget = [this](const IncidentRecord& target) {
+    const IncidentReplica* replica = supervisor_.find_replica(target.id);
+    return replica != nullptr && std::ranges::count(replica->get_reported_findings().proposals(),
+                                                    wire::PROPOSAL_REASON_WITHIN_BUDGET,
+                                                    &wire::IncidentFindings::Proposal::reason) > 0;
+  };
+  for (const IncidentRecord* other : catalog_.get_targets()) {
+    if (!other->sole_member && catalog_.is_verified(*other) &&
+        (supervisor_.is_flooded(*other) || has_flood_within_budget(*other))) {
+      targets.push_back({other->filter, other->is_aggregate});
+    }
   }
   return bifrost::find_dense_aggregate(incident.filter, targets, [this](const Prefix& prefix) {
     return is_allowed(prefix) && !is_refused(prefix, std::nullopt);

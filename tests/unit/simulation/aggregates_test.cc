@@ -37,6 +37,27 @@ const lab::Json& find_event(const std::vector<lab::Json>& events, const lab::Jso
   throw std::runtime_error("no event has " + fields.dump());
 }
 
+TEST(AggregatesTest, SlowAlertsOfHostsWithinTheirBudgetsOpenAnAggregate) {
+  spdlog::set_level(spdlog::level::off);
+  lab::Json scenario = lab::Json::parse(R"({
+    "duration_s": 30, "warm_up_s": 15, "verdict_policy": "gated",
+    "networks": [{"asn": 64512, "prefixes": ["198.18.0.0/22"]}, {"asn": 64513}],
+    "links": [{"id": "a-b", "ends": [{"asn": 64512}, {"asn": 64513}]},
+              {"id": "a-victim", "ends": [{"asn": 64512}]},
+              {"id": "b-edge", "ends": [{"asn": 64513}]}]})");
+  for (int index = 0; index < 16; ++index) {
+    const std::string host = "198.18.1." + std::to_string(index);
+    lab::Json flood = {
+        {"attack", true}, {"destination", host}, {"vector", "udp"}, {"pps", 15}, {"start_s", 2}};
+    flood["paths"][0]["links"] = {"b-edge", "a-b", "a-victim"};
+    scenario["flows"].push_back(flood);
+    scenario["alerts"].push_back(
+        {{"at_s", 4 + index}, {"asn", 64512}, {"destination", host}, {"vector", "udp"}});
+  }
+  EXPECT_NO_THROW(find_event(run_simulation(lab::parse_scenario(scenario).value()),
+                             {{"action", "install"}, {"destination", "198.18.1.0/28"}}));
+}
+
 TEST(AggregatesTest, KnownIssueHostBehindAnAggregateReportsOnlyThePassedRate) {
   const double offered_pps = find_event(play_close_of_aggregated_host(), {{"event", "close"}})
                                  .at("body")
