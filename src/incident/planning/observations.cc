@@ -250,9 +250,7 @@ LinkTraffic build_traffic(const PlanInput& input, const LeaseIndex& lease_index,
                           input.leases.find_link_leases(entry.key.link).empty();
   // The counts are current, so the clients that raise the ceiling of ACKs must be too.
   bool has_clients = false;
-  const auto get_link = [](const ConfirmedEntry& each) -> auto& {
-    return each.key.link;
-  };
+  const auto get_link = [](const ConfirmedEntry& each) -> auto& { return each.key.link; };
   for (const ConfirmedEntry& own : std::ranges::equal_range(input.streams.front()->found.entries,
                                                             entry.key.link, {}, get_link)) {
     if (own.traffic.empty()) continue;

@@ -15,8 +15,7 @@ TEST(EntryRatesTest, InheritedRatesDoNotDiluteFurtherEntry) {
   SampleStream stream{SampleSource::kHistory};
   stream.found.entries = {{.key = {inherited}, .delivered_pps = 200},
                           {.key = {further}, .delivered_pps = 800}};
-  rates.add_stream(
-      stream, [](const DirectedLink&) { return std::nullopt; }, 0);
+  rates.add_stream(stream, [](const DirectedLink&) { return std::nullopt; }, 0);
   EXPECT_NEAR(rates.get_rate(inherited).pps, 200, 1e-6);
   EXPECT_NEAR(rates.get_rate(further).pps, 800, 1e-6);
 }
