@@ -10,6 +10,12 @@ constexpr double kMaxDatagramBurstCount = 100;
 // Further copies follow after kSendInterval, so that one full queue does not drop them all.
 constexpr size_t kMaxConsecutiveCopyCount = 8;
 constexpr size_t kMaxReportedRangeCount = 24;
+// Lets the peer keep measuring the capacity.
+constexpr size_t kMinPacedBurstCount = 3;
+constexpr uint32_t kMinCapacityBps = 128'000;
+constexpr Duration kMaxPacingDelay = 1s;
+constexpr uint32_t kProbeDatagramCount = 24;
+constexpr size_t kProbePaddingBytes = 600;
 
 // The padding's tag and length take 3 bytes.
 void pad_datagram(wire::Datagram& datagram) {
@@ -30,10 +36,14 @@ DatagramCarrier::DatagramCarrier(DatagramPort& port, SocketAddress destination,
 void DatagramCarrier::record_datagram(const wire::Datagram& datagram, SegmentScheduler& outgoing,
                                       TimePoint now) {
   path_.record_received(datagram, now);
+  if (datagram.has_capacity_bps())
+    port_.get_slow_paths().record_capacity(datagram.capacity_bps(), now);
   peer_lacks_tcp_ |= datagram.lacks_tcp();
   may_reply_ = datagram.ByteSizeLong() + 1 >= kMaxDatagramBytes;
   if (!datagram.ciphertext().empty())
     pending_acknowledgment_count_ = path_.get_state(now).copy_count;
+  if (datagram.burst_index() + 1 == kProbeDatagramCount && !datagram.padding().empty())
+    pending_acknowledgment_count_ = std::max(pending_acknowledgment_count_, 1);
   uint64_t offset = datagram.received_offset();
   if (offset > outgoing.get_end_offset()) return;
   peer_offset_ = std::max(peer_offset_, offset);
@@ -54,8 +64,11 @@ std::optional<Duration> DatagramCarrier::send_datagrams(SegmentScheduler* outgoi
   const size_t max_count = kMaxConsecutiveCopyCount * std::max<size_t>(waiting_count, 1);
   wire::Datagram datagram = make_datagram(incoming);
   bool has_segments = waiting_count > 0;
+  const auto is_paced = [&](size_t count) {
+    return has_slow_path(now) && paced_time_ > now && (count == 0 || count >= kMinPacedBurstCount);
+  };
   for (size_t count = 0; count < max_count && (has_segments || pending_acknowledgment_count_ > 0) &&
-                         reserve_datagram(now);
+                         !is_paced(count) && reserve_datagram(now);
        ++count) {
     const auto segment = has_segments ? outgoing->take_segment(now) : std::nullopt;
     has_segments = segment.has_value();
@@ -86,12 +99,24 @@ void DatagramCarrier::send_single_copies(SegmentScheduler& outgoing,
   }
 }
 
+void DatagramCarrier::send_capacity_probe(const ReassemblyBuffer& incoming, TimePoint now) {
+  wire::Datagram datagram = make_datagram(incoming);
+  datagram.set_padding(std::string(kProbePaddingBytes, '\0'));
+  for (uint32_t count = 0; count < kProbeDatagramCount && port_.reserve_datagram(); ++count)
+    send_datagram(datagram, now);
+}
+
 void DatagramCarrier::send_reset() {
   if (phase_ == Phase::kAccepting) return;
   wire::Datagram datagram;
   datagram.set_type(wire::Datagram::TYPE_RESET);
   datagram.set_connection_id(connection_id_);
   port_.send_datagram(destination_, datagram);
+}
+
+uint32_t DatagramCarrier::get_capacity_bps(TimePoint now) const {
+  return path_.get_outbound_capacity_bps().value_or(
+      port_.get_slow_paths().get_default_capacity_bps(now));
 }
 
 bool DatagramCarrier::reserve_datagram(TimePoint now) {
@@ -120,6 +145,14 @@ void DatagramCarrier::send_datagram(wire::Datagram& datagram, TimePoint now) {
   path_.record_sent(datagram, now);
   if (phase_ == Phase::kDialing) pad_datagram(datagram);
   port_.send_datagram(destination_, datagram);
+  if (has_slow_path(now)) {
+    const double rate_bps = std::max(get_capacity_bps(now), kMinCapacityBps) *
+                            path_.get_capacity_share(now) /
+                            double(port_.get_slow_paths().count_sender(counted_time_, now));
+    paced_time_ = std::min(std::max(paced_time_, now - kSendInterval) +
+                               from_seconds(get_transmitted_bits(datagram) / rate_bps),
+                           now + kMaxPacingDelay);
+  }
   pending_acknowledgment_count_ = std::max(pending_acknowledgment_count_ - 1, 0);
   may_reply_ = false;
 }

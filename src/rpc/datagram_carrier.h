@@ -1,6 +1,7 @@
 // Carries one TLS stream in datagrams: repeats its segments in proportion to the measured loss, and
 // acknowledges the peer's. A flood does not slow down for the control traffic, so unlike TCP this
-// does not take loss for a reason to wait. A fixed rate bounds it instead (journal/congestion.md).
+// does not take loss for a reason to wait. A fixed rate bounds it instead (journal/congestion.md),
+// and on a slow link a rate that falls with the queue's delay.
 #pragma once
 
 #include "rpc/datagram_path.h"
@@ -32,13 +33,17 @@ class DatagramCarrier {
   // Sends one copy of each byte that has had none, outside the connection's rate.
   void send_single_copies(SegmentScheduler& outgoing, const ReassemblyBuffer& incoming,
                           TimePoint now);
+  // Sends one burst of padding, from which the peer measures the capacity.
+  void send_capacity_probe(const ReassemblyBuffer& incoming, TimePoint now);
   void send_reset();
 
   DatagramPath& get_path() { return path_; }
+  bool has_slow_path(TimePoint now) const { return get_capacity_bps(now) > 0; }
   bool peer_lacks_tcp() const { return peer_lacks_tcp_; }
   uint64_t get_peer_offset() const { return peer_offset_; }
 
  private:
+  uint32_t get_capacity_bps(TimePoint now) const;  // 0 unless the path is slow.
   bool reserve_datagram(TimePoint now);
   wire::Datagram make_datagram(const ReassemblyBuffer& incoming) const;
   void send_datagram(wire::Datagram& datagram, TimePoint now);
@@ -49,6 +54,8 @@ class DatagramCarrier {
   Phase phase_;
   DatagramPath path_;
   TokenBucket send_budget_;
+  TimePoint paced_time_ = TimePoint::min();    // On a slow path, the next burst waits until then.
+  TimePoint counted_time_ = TimePoint::min();  // For SlowPathRegistry::count_sender().
   int pending_acknowledgment_count_ = 0;
   bool may_reply_ = false;  // For Phase::kAccepting.
   bool lacks_tcp_ = false;

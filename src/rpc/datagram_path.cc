@@ -14,6 +14,11 @@ constexpr Duration kMaxDatagramRoundTrip = 2s;
 constexpr Duration kAcknowledgmentMargin = 15ms;
 constexpr Duration kSilenceTimeout = 1s;
 constexpr Duration kSilentRoundInterval = 250ms;
+// On a slow path, the rate falls with the queue's delay, and is lowest from this delay on.
+constexpr Duration kMaxSlowQueueDelay = 50ms;
+// The part of a slow path's capacity that a manager may fill whatever the queue, as in a flood.
+constexpr double kMinSlowPathShare = 1.0 / 16;
+constexpr double kMinFloodLoss = 0.3;
 
 }  // namespace
 
@@ -31,11 +36,16 @@ void DatagramPath::LossEstimate::update_counts(uint64_t sent_count, uint64_t rec
 }
 
 void DatagramPath::set_initial_round_trip(Duration round_trip) {
+  min_round_trip_ = std::min(min_round_trip_, round_trip);
   if (!has_measured_round_trip_) round_trip_ = std::min(round_trip, kMaxDatagramRoundTrip);
 }
 
 void DatagramPath::record_sent(wire::Datagram& datagram, TimePoint now) {
   datagram.set_packet_number(++sent_count_);
+  burst_index_ = std::exchange(burst_time_, now) == now ? burst_index_ + 1 : 0;
+  datagram.set_burst_index(burst_index_);
+  if (const auto capacity_bps = inbound_capacity_.get_capacity_bps())
+    datagram.set_capacity_bps(*capacity_bps);
   if (send_times_.size() == kMaxSendTimeCount) send_times_.pop_front();
   send_times_.push_back(now);
   if (!datagram.ciphertext().empty() && !unanswered_since_) unanswered_since_ = now;
@@ -48,9 +58,11 @@ void DatagramPath::record_sent(wire::Datagram& datagram, TimePoint now) {
 
 void DatagramPath::record_received(const wire::Datagram& datagram, TimePoint now) {
   ++received_count_;
+  inbound_capacity_.record_arrival(datagram, now);
   if (datagram.packet_number() > highest_received_number_) {
     highest_received_number_ = datagram.packet_number();
     highest_received_time_ = now;
+    if (datagram.has_capacity_bps()) outbound_capacity_bps_ = datagram.capacity_bps();
     inbound_loss_.update_counts(highest_received_number_, received_count_);
   }
   const uint64_t reported_number = datagram.highest_packet_number();
@@ -64,6 +76,7 @@ void DatagramPath::record_received(const wire::Datagram& datagram, TimePoint now
       std::clamp<Duration>(now - *(later_times - 1) - 1us * datagram.acknowledgment_delay_us(), 0s,
                            kMaxDatagramRoundTrip);
   send_times_.erase(send_times_.begin(), later_times);
+  min_round_trip_ = std::min(min_round_trip_, sample);
   round_trip_ =
       std::exchange(has_measured_round_trip_, true) ? (3 * round_trip_ + sample) / 4 : sample;
 }
@@ -85,6 +98,17 @@ Duration DatagramPath::get_round_interval() const {
 
 bool DatagramPath::is_unanswered(TimePoint now) const {
   return unanswered_since_ && now - *unanswered_since_ > get_round_interval();
+}
+
+double DatagramPath::get_capacity_share(TimePoint now) const {
+  const double loss = outbound_loss_.get_loss();
+  // A flood toward this host delays and drops the acknowledgments, but the way out is free.
+  if (get_state(now).is_silent || inbound_loss_.get_loss() > loss + kMinFloodLoss) return 1;
+  const Duration queue_delay = is_unanswered(now)
+                                   ? kMaxSlowQueueDelay
+                                   : round_trip_ - std::min(min_round_trip_, round_trip_);
+  return std::max(1 - to_seconds(queue_delay) / to_seconds(kMaxSlowQueueDelay),
+                  kMinSlowPathShare / std::max(1 - loss, kMinSlowPathShare));
 }
 
 bool DatagramPath::has_little_loss() const {

@@ -7,6 +7,7 @@
 
 #include "common/clock.h"
 #include "proto/datagram.pb.h"
+#include "rpc/capacity_estimator.h"
 #include "rpc/segment_scheduler.h"
 
 namespace bifrost {
@@ -25,6 +26,10 @@ class DatagramPath {
   bool has_received() const { return received_count_ > 0; }
   // False until enough datagrams have passed in both directions.
   bool has_little_loss() const;
+  // As the peer has measured it; see CapacityEstimator.
+  std::optional<uint32_t> get_outbound_capacity_bps() const { return outbound_capacity_bps_; }
+  // The part of a slow path's capacity to use: all while its queue is empty, and little while full.
+  double get_capacity_share(TimePoint now) const;
 
  private:
   // Over about the last 100 datagrams. It starts high, because datagrams begin when TCP stalls.
@@ -51,6 +56,11 @@ class DatagramPath {
   TimePoint highest_received_time_;
   Duration round_trip_ = 100ms;
   bool has_measured_round_trip_ = false;
+  Duration min_round_trip_ = Duration::max();
+  TimePoint burst_time_ = TimePoint::min();
+  uint32_t burst_index_ = 0;
+  CapacityEstimator inbound_capacity_;
+  std::optional<uint32_t> outbound_capacity_bps_;
   LossEstimate outbound_loss_;
   LossEstimate inbound_loss_;
 };

@@ -10,6 +10,7 @@
 
 #include "common/token_bucket.h"
 #include "proto/datagram.pb.h"
+#include "rpc/slow_path_registry.h"
 #include "rpc/udp.h"
 
 namespace bifrost {
@@ -39,6 +40,7 @@ class DatagramPort {
   // Returns false while all connections together exceed the port's rate.
   bool reserve_datagram();
   void send_datagram(const SocketAddress& destination, const wire::Datagram& datagram);
+  SlowPathRegistry& get_slow_paths() { return slow_paths_; }
 
  private:
   DatagramPort(EventLoop& loop, AcceptHandler on_accept);
@@ -53,6 +55,7 @@ class DatagramPort {
   std::array<uint64_t, 2> cookie_key_;
   std::map<std::string, DatagramHandler, std::less<>> handlers_;
   TokenBucket send_budget_;
+  SlowPathRegistry slow_paths_;
   std::unique_ptr<UdpSocket> socket_;
 };
 

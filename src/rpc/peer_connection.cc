@@ -206,6 +206,7 @@ Result<> PeerConnection::enable_datagrams() {
   if (!address) return {};
   BIFROST_ASSIGN(const std::string secret, session_.export_secret(kConnectionIdExporterLabel));
   stream_->enable_datagrams(*address, secret.substr(0, kConnectionIdBytes));
+  stream_->schedule_capacity_probe();
   return {};
 }
 

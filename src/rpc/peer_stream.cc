@@ -11,6 +11,10 @@ constexpr Duration kTcpStallMargin = 50ms;
 constexpr Duration kDatagramHoldTime = 10s;
 // TCP's backoff reaches minutes, and its backlog would grow meanwhile.
 constexpr Duration kMaxTcpLag = 10s;
+// On a slow path, the streams fill the queue themselves, and TCP shares it better than copies do.
+constexpr Duration kSlowPathStallTimeout = 1s;
+constexpr Duration kMinProbeDelay = 200ms;
+constexpr Duration kMaxProbeJitter = 1s;
 constexpr Duration kHelloInterval = 20ms;
 // TCP's initial congestion window, to which it returns after a quiet time, is about 14 kB.
 constexpr size_t kMinLargeWriteBytes = 12'000;
@@ -122,6 +126,17 @@ void PeerStream::enable_datagrams(const SocketAddress& peer, const std::string& 
   start_carrier(peer, connection_id, DatagramCarrier::Phase::kAuthenticated);
 }
 
+// The delay lets the peer enable datagrams, and separates the bursts of a manager's connections.
+void PeerStream::schedule_capacity_probe() {
+  const Duration delay =
+      kMinProbeDelay + Duration(loop_.generate_random() % kMaxProbeJitter.count());
+  probe_timer_ = loop_.schedule(delay, [this] {
+    if (!sends_datagrams(loop_.now()) &&
+        tcp_->get_send_progress().round_trip >= kMinBypassRoundTrip)
+      carrier_->send_capacity_probe(incoming_, loop_.now());
+  });
+}
+
 void PeerStream::set_authenticated() {
   if (carrier_) carrier_->set_authenticated();
 }
@@ -188,7 +203,7 @@ void PeerStream::update_stream() {
 }
 
 void PeerStream::bypass_slow_start(TimePoint now) {
-  if (!carrier_ || sends_datagrams(now)) return;
+  if (!carrier_ || sends_datagrams(now) || carrier_->has_slow_path(now)) return;
   const TcpStream::SendProgress progress = tcp_->get_send_progress();
   if (progress.unsent_bytes == 0 || !progress.has_segments_in_flight ||
       progress.undelivered_bytes > kMaxBypassBytes || progress.round_trip < kMinBypassRoundTrip) {
@@ -216,7 +231,7 @@ void PeerStream::record_progress(const TcpStream::SendProgress& progress) {
 void PeerStream::check_tcp(TimePoint now) {
   const uint64_t end_offset = outgoing_.get_end_offset();
   if (checkpoint_.delivered_offset == checkpoint_.end_offset) {
-    checkpoint_.time = now;
+    checkpoint_.time = tcp_progress_time_ = now;
     checkpoint_.end_offset = end_offset;
     checkpoint_.had_segments_in_flight = false;
     return;
@@ -228,6 +243,7 @@ void PeerStream::check_tcp(TimePoint now) {
       std::exchange(checkpoint_, {now, end_offset, delivered_offset, progress.retransmission_count,
                                   progress.has_segments_in_flight});
   record_progress(progress);
+  if (delivered_offset > previous.delivered_offset) tcp_progress_time_ = now;
   if (!carrier_) return;
   const bool is_overdue =
       previous.had_segments_in_flight || progress.send_age >= get_stall_timeout();
@@ -236,7 +252,9 @@ void PeerStream::check_tcp(TimePoint now) {
                            delivered_offset < previous.end_offset &&
                            ((delivered_offset == previous.delivered_offset && is_overdue) ||
                             progress.retransmission_count > previous.retransmission_count);
-  if (has_stalled) {
+  if (carrier_->has_slow_path(now) && now < tcp_progress_time_ + kSlowPathStallTimeout) {
+    datagram_end_time_ = std::min(datagram_end_time_, now);
+  } else if (has_stalled) {
     if (!sends_datagrams(now)) {
       static FaultCounter stalls("rpc_tcp_stalls_total", "Stalls of TCP that datagrams bridged.");
       stalls.record(loop_, "TCP to {} has stalled; also sending datagrams", get_tcp_peer());

@@ -40,6 +40,8 @@ class PeerStream {
 
   // Lets a stream that started on TCP use datagrams. Both ends pass the same `connection_id`.
   void enable_datagrams(const SocketAddress& peer, const std::string& connection_id);
+  // Measures the path once, because a link that is already full passes no burst. Call afterwards.
+  void schedule_capacity_probe();
   void set_authenticated();
 
   bool can_enable_datagrams() const { return port_ != nullptr && tcp_ && !carrier_; }
@@ -86,6 +88,7 @@ class PeerStream {
   bool writes_to_tcp_;
   uint64_t tcp_received_offset_ = 0;
   Checkpoint checkpoint_;
+  TimePoint tcp_progress_time_;  // When it last delivered bytes, or had none to deliver.
   std::optional<Duration> min_tcp_round_trip_;
   std::optional<Checkpoint> lag_start_;  // Of bytes that only datagrams have delivered.
   TimePoint datagram_end_time_ = TimePoint::min();
@@ -95,6 +98,7 @@ class PeerStream {
   bool is_update_posted_ = false;
   bool is_update_scheduled_ = false;
   Timer update_timer_;
+  Timer probe_timer_;
   Timer port_registration_;
   CallbackGuard guard_;
 };

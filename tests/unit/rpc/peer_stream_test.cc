@@ -2,7 +2,6 @@
 #include "rpc/peer_stream.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -288,7 +287,7 @@ TEST_P(PeerStreamLossTest, ConnectsWithoutTcp) {
 
 INSTANTIATE_TEST_SUITE_P(Losses, PeerStreamLossTest, testing::Values(0, 0.5, 0.9));
 
-TEST_F(PeerStreamTest, KnownIssueCopiesCrowdOutTheStreamOnASlowLink) {
+TEST_F(PeerStreamTest, CopiesLeaveASlowLinkToTheStream) {
   connect_by_tcp();
   congest_victim(0);
   victim_.outbound_bps = 4e6;
@@ -297,7 +296,55 @@ TEST_F(PeerStreamTest, KnownIssueCopiesCrowdOutTheStreamOnASlowLink) {
     loop_.run_for(400ms);
   }
   loop_.run_for(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(neighbor_.input.size(), 50 * 120'000), "6000000");
+  EXPECT_EQ(neighbor_.input.size(), 50 * 120'000);
+  EXPECT_LT(victim_.count_sent_bytes(), 21 * 4e6 / 8);
+}
+
+TEST_F(PeerStreamTest, SlowLinkWithLossStillDeliversAndAFastOneRegainsItsRate) {
+  connect_by_tcp();
+  congest_victim(0);
+  neighbor_.outbound_bps = 4e6;
+  ASSERT_TRUE(transfer_bytes(neighbor_, victim_, 200'000, 2s));
+  victim_.inbound_loss = 0.9;
+  for (int index = 0; index < 20; ++index)
+    ASSERT_TRUE(transfer_bytes(neighbor_, victim_, 10'000, 2s)) << index;
+  neighbor_.outbound_bps = INFINITY;
+  victim_.inbound_loss = 0;
+  ASSERT_TRUE(transfer_bytes(neighbor_, victim_, 500'000, 2s));
+  EXPECT_TRUE(transfer_bytes(neighbor_, victim_, 2'000'000, 1200ms));
+}
+
+TEST_F(PeerStreamTest, ProbedSlowPathLeavesShortStallsToTcp) {
+  connect_by_tcp();
+  victim_.outbound_bps = 2e6;
+  for (const Host* host : {&victim_, &neighbor_}) host->stream->schedule_capacity_probe();
+  loop_.run_for(2s);
+  congest_victim(0);
+  EXPECT_TRUE(transfer_bytes(neighbor_, victim_, 1000, 300ms));
+  EXPECT_FALSE(transfer_bytes(victim_, neighbor_, 1000, 800ms));
+  EXPECT_TRUE(run_until([&] { return neighbor_.input.size() == 1000; }, 600ms));
+}
+
+TEST(SlowPathRegistryTest, UnmeasuredPathIsSlowUnlessAnotherIsFast) {
+  SlowPathRegistry registry;
+  const TimePoint now(1h);
+  EXPECT_EQ(registry.get_default_capacity_bps(now), 0);
+  registry.record_capacity(4'000'000, now);
+  EXPECT_EQ(registry.get_default_capacity_bps(now + 1min), 4'000'000);
+  EXPECT_EQ(registry.get_default_capacity_bps(now + 1h), 0);
+  registry.record_capacity(0, now);
+  EXPECT_EQ(registry.get_default_capacity_bps(now), 0);
+}
+
+TEST(SlowPathRegistryTest, CountsEachRecentSenderOnce) {
+  SlowPathRegistry registry;
+  const TimePoint now(1h);
+  std::vector counted_times(2, TimePoint::min());
+  EXPECT_EQ(registry.count_sender(counted_times[0], now), 1);
+  EXPECT_EQ(registry.count_sender(counted_times[1], now), 2);
+  EXPECT_EQ(registry.count_sender(counted_times[0], now + 500ms), 2);
+  EXPECT_EQ(registry.count_sender(counted_times[0], now + 1500ms), 2);
+  EXPECT_EQ(registry.count_sender(counted_times[0], now + 2500ms), 1);
 }
 
 TEST_F(PeerStreamTest, RateIsBounded) {
