@@ -37,7 +37,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 ## Traces and paths
 
 - [A slow member off the flood's path delayed the limits of a new entry](bug-retry-budget-delays-new-entry.md)
-- [Repeated datagrams collapse a slow control link (open)](bug-datagrams-collapse-slow-link.md)
+- [Repeated datagrams collapse a slow control link](bug-datagrams-collapse-slow-link.md)
 - [A gap on many links made a member's whole answer invalid](bug-gap-on-many-links.md)
 - [A LAG's missing probe counted as a random loss, or as zero](bug-lag-probe-outage.md)
 - [A LAG's missing probe got the victim's own downloads limited](bug-lag-outage-limits-downloads.md)
@@ -283,6 +283,8 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 - [A SYN-ACK reflection in flow records opened no incident](bug-flow-syn-acks-count-as-acks.md)
 - [3 MB of long flows blocked a manager for 9 s](bug-flow-records-stall-manager.md)
 - [A router-wide rule hid another sampled entry](bug-router-wide-rule-hides-sampled-entry.md)
+- [The sampled links' normal peak was learned from wrong counts](bug-flow-ceilings-learn-wrong-counts.md)
+- [Five forms of flow export were misread](bug-flow-export-forms-misread.md)
 - [Missing flow export counted as no traffic](bug-missing-flow-export-reads-zero.md)
 - [An entry was `limited` while its rule dropped nothing](bug-limited-without-drops.md)
 - [An XDP rule outlived its revocation](bug-xdp-rule-outlives-revocation.md)

@@ -80,7 +80,8 @@ bool has_total_counts(const IpfixRecord& record) {
 }
 
 bool has_absolute_times(const IpfixValues& values) {
-  return (values.end_ms | values.end_ntp_time | values.end_uptime_ms | values.end_s) != 0;
+  return (values.start_ms | values.start_ntp_time | values.start_uptime_ms | values.start_s |
+          values.end_ms | values.end_ntp_time | values.end_uptime_ms | values.end_s) != 0;
 }
 
 FlowIdentity build_flow_identity(const IpfixRecord& record, const SessionKey& key) {

@@ -55,6 +55,11 @@ void FlowHistory::reduce_to_interval(const FlowIdentity& identity, TimePoint now
   const Duration interval = now - previous.time;
   flow.duration = flow.duration > 0s ? std::min(flow.duration, interval) : interval;
   if (interval < kMinActiveTimeout || flow.duration < interval) return;
+  entry.interval = interval;
+  // Two flows that differ in an unread key field also look like one, but their records are not
+  // evenly spaced.
+  if (!identity.has_total_counts && std::chrono::abs(interval - previous.interval) > interval / 4)
+    return;
   Duration& timeout = timers.active_timeout;
   timeout = timeout == 0s ? interval : timeout + (interval - timeout) / kTimeoutSmoothingFactor;
 }

@@ -13,7 +13,7 @@ namespace bifrost {
 // What one observation domain's records have shown of its timers.
 struct DomainTimers {
   TimePoint start_time;       // Of its first datagram.
-  Duration active_timeout{};  // 0 until a record has kept its flow's start time.
+  Duration active_timeout{};  // 0 until a flow has kept its start time at regular intervals.
 };
 
 struct FlowIdentity {
@@ -33,6 +33,7 @@ class FlowHistory {
     TimePoint time = TimePoint::min();
     uint64_t packet_count = 0;
     uint64_t byte_count = 0;
+    Duration interval{};  // Since the previous record of the flow. 0 without one.
   };
 
   std::vector<Entry> entries_;  // Direct-mapped. Empty until it is needed.

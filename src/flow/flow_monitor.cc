@@ -7,7 +7,8 @@
 namespace bifrost {
 namespace {
 
-constexpr Duration kMaxLiveSliceDuration = 2s;  // Beyond it, the process has stalled.
+constexpr Duration kMaxLiveSliceDuration = 1s;  // Beyond it, the process has stalled.
+constexpr Duration kMaxBacklogReadDuration = 1s;
 
 }  // namespace
 
@@ -66,8 +67,12 @@ std::vector<wire::FloodAlert> FlowMonitor::close_slice(bool is_complete) {
   }
   if (new_sampling_rate_ > 0) sampling_rate_ = std::exchange(new_sampling_rate_, 0);
   const double resolution = std::max<double>(sampling_rate_, store_.get_thinned_weight(start, now));
+  // The datagrams that waited in the socket count at the time of their reading.
+  if (now - start > kMaxLiveSliceDuration) backlog_read_time_ = now + kMaxBacklogReadDuration;
+  if (start < backlog_read_time_)
+    backlog_end_time_ = std::max(backlog_read_time_, store_.get_end_time());
   rates_.add_slice({start, now, RateSample(std::move(entries), resolution, packet_count),
-                    is_complete && now - start <= kMaxLiveSliceDuration},
+                    is_complete && start >= backlog_end_time_},
                    nullptr);
   if (std::erase_if(watch_expiry_times_, [&](const auto& watch) { return watch.second < now; }) > 0)
     update_watches();

@@ -48,7 +48,9 @@ class FlowMonitor final : private SampleProvider {
   std::optional<FloodDetector> detector_;
   std::map<TrafficFilter, TimePoint> watch_expiry_times_;
   TimePoint slice_start_ = loop_.now();
-  uint32_t sampling_rate_ = 1;  // The highest of the latest slice with records.
+  TimePoint backlog_read_time_ = TimePoint::min();  // After the latest stall.
+  TimePoint backlog_end_time_ = TimePoint::min();   // Of the samples that were read until then.
+  uint32_t sampling_rate_ = 1;                      // The highest of the latest slice with records.
   uint32_t new_sampling_rate_ = 0;
 };
 

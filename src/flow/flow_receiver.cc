@@ -17,7 +17,6 @@ constexpr uint32_t kMaxSequenceGap = 1 << 16;
 constexpr uint32_t kSflowInternalIfindex = 0x3fffffff;
 constexpr std::string_view kNoInterface = "no_interface";
 constexpr std::string_view kNoSamplingRate = "no_sampling_rate";
-constexpr Duration kMaxShortFlowDuration = 2s;
 constexpr Duration kSilenceTimeout = ExportActivity::kSilenceTimeout;
 
 void count_datagram(const std::string& outcome) {
@@ -98,6 +97,15 @@ bool is_usable(const FlowDatagram& datagram, bool is_sflow, const ExporterConfig
   return has_usable_record;
 }
 
+std::optional<Duration> find_min_flow_duration(const FlowDatagram& datagram) {
+  std::optional<Duration> duration;
+  for (const FlowRecord& record : datagram.records) {
+    if (const auto* flow = std::get_if<FlowSummary>(&record.content))
+      duration = std::min(flow->duration, duration.value_or(Duration::max()));
+  }
+  return duration;
+}
+
 }  // namespace
 
 void FlowReceiver::set_config(const FlowConfig& config) {
@@ -107,7 +115,9 @@ void FlowReceiver::set_config(const FlowConfig& config) {
   std::erase_if(exporters_,
                 [&](const auto& element) { return !config.exporters.contains(element.first); });
   for (const auto& [address, exporter_config] : config.exporters) {
-    Exporter& exporter = exporters_[address];
+    const auto [element, is_new] = exporters_.try_emplace(address);
+    Exporter& exporter = element->second;
+    if (is_new) exporter.add_time = config_time_;
     exporter.config = exporter_config;
     auto previous_links = std::exchange(exporter.links, {});
     for (const LinkId& link : exporter_config.links | std::views::values) {
@@ -150,15 +160,11 @@ Result<> FlowReceiver::decode_datagram(const Endpoint& sender, ByteSpan bytes) {
   const bool is_duplicate =
       !datagram.records.empty() && !exporter.duplicates.add_datagram(bytes, now);
   check_sequence(address, datagram, is_duplicate, key, exporter.sessions);
+  if (datagram.undecoded_set_count > 0) exporter.undecoded_time = now;
   if (is_usable(datagram, is_sflow, exporter.config)) {
+    exporter.has_been_live = true;
     if (!is_live(exporter)) exporter.live_start = now;
-    // A long flow's records are periodic by the active timeout, however the cache expires.
-    const bool has_short_flows =
-        std::ranges::any_of(datagram.records, [](const FlowRecord& record) {
-          const auto* flow = std::get_if<FlowSummary>(&record.content);
-          return flow != nullptr && flow->duration <= kMaxShortFlowDuration;
-        });
-    session.activity.record_datagram(now, has_short_flows);
+    session.activity.record_datagram(now, find_min_flow_duration(datagram));
   }
   if (is_duplicate) {
     count_datagram("duplicate");
@@ -193,6 +199,16 @@ bool FlowReceiver::is_live(const Exporter& exporter) const {
   return std::ranges::any_of(exporter.sessions | std::views::values, [&](const auto& session) {
     return session.activity.is_live(clock_.now());
   });
+}
+
+// The wait ends, because a broken exporter must not stop the others' detector.
+bool FlowReceiver::is_starting(const Exporter& exporter) const {
+  constexpr Duration kMaxTemplateDelay = 65s;
+  constexpr Duration kMaxUndecodedInterval = 2s;
+  const TimePoint now = clock_.now();
+  const Duration timeout = exporter.sessions.empty() ? kSilenceTimeout : kMaxTemplateDelay;
+  return !exporter.links.empty() && now < exporter.add_time + timeout &&
+         (!exporter.has_been_live || exporter.undecoded_time > now - kMaxUndecodedInterval);
 }
 
 std::string_view FlowReceiver::add_record(const IpAddress& address, Exporter& exporter,
@@ -323,7 +339,8 @@ std::optional<CoveredInterval> FlowReceiver::find_covered_interval() const {
 
 bool FlowReceiver::is_settled() const {
   return std::ranges::none_of(exporters_ | std::views::values, [&](const Exporter& exporter) {
-    return is_live(exporter) && clock_.now() < exporter.live_start + exporter.max_flow_duration;
+    return is_starting(exporter) ||
+           (is_live(exporter) && clock_.now() < exporter.live_start + exporter.max_flow_duration);
   });
 }
 

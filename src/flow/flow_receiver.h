@@ -54,7 +54,8 @@ class FlowReceiver {
   std::optional<CoveredInterval> find_covered_interval(const LinkId& link) const;
   // The same for any link.
   std::optional<CoveredInterval> find_covered_interval() const;
-  // True if no live exporter is still to report flows that began before it became live.
+  // True if no live exporter is still to report flows that began before it became live, and no new
+  // one is still to become usable.
   bool is_settled() const;
 
  private:
@@ -64,11 +65,15 @@ class FlowReceiver {
     DuplicateFilter duplicates;
     ExportSessions sessions;
     std::map<LinkId, LinkCoverage> links;
+    TimePoint add_time;                           // To the configuration.
+    TimePoint undecoded_time = TimePoint::min();  // Of its latest datagram without a template.
+    bool has_been_live = false;
     TimePoint live_start;
     Duration max_flow_duration{};
   };
 
   bool is_live(const Exporter& exporter) const;
+  bool is_starting(const Exporter& exporter) const;
   Result<> decode_datagram(const Endpoint& sender, ByteSpan bytes);
   ExportSession& select_session(Exporter& exporter, const SessionKey& key) const;
   // Returns the `outcome` label of the record's counter.

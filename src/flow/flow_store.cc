@@ -89,6 +89,11 @@ void FlowStore::thin_slice(Slice& slice) {
   slice.samples.erase(first_removed, slice.samples.end());
 }
 
+TimePoint FlowStore::get_end_time() const {
+  return slices_.empty() ? TimePoint::min()
+                         : TimePoint((slices_.rbegin()->first + 1) * kSliceDuration);
+}
+
 void FlowStore::remove_samples_before(TimePoint time) {
   slices_.erase(slices_.begin(), slices_.lower_bound(get_slice_index(time)));
 }

@@ -41,6 +41,8 @@ class FlowStore {
                   TimePoint now);
   void add_flow(const FlowSummary& flow, uint32_t link_index, uint32_t sampling_rate,
                 TimePoint now);
+  // No sample is later. Those of a flow record follow its arrival.
+  TimePoint get_end_time() const;
   void remove_samples_before(TimePoint time);
 
   // Returns the samples of (start, end] toward `destinations`. A slice gives at most

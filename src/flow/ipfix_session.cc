@@ -12,6 +12,7 @@ constexpr uint16_t kInternalTemplateId = 256;
 constexpr size_t kMessageHeaderSize = 16;
 constexpr size_t kSetHeaderSize = 4;
 constexpr size_t kMaxRecordSize = 16384;
+constexpr uint16_t kSourceMacAddress = 56;
 constexpr uint16_t kPaddingOctets = 210;
 constexpr uint16_t kSamplingProbability = 311;
 constexpr uint16_t kIpHeaderPacketSection = 313;
@@ -115,7 +116,8 @@ IpfixSession::IpfixSession()
   append_element(internal, kDataLinkFrameSection, FB_IE_VARLEN);
   for (const ValueElement& element : kValueElements)
     append_element(internal, element.id, element.size);
-  append_element(internal, kPaddingOctets, sizeof(IpfixValues::padding));
+  // No template keeps this element. An unread one, of any length, would map to kPaddingOctets.
+  append_element(internal, kSourceMacAddress, sizeof(IpfixValues::padding));
   append_element(internal, kIpHeaderPacketSection, sizeof(InternalRecord::fixed_section));
   g_autoptr(GError) error = nullptr;
   fbSessionAddTemplate(fBufGetSession(buffer_.get()), TRUE, kInternalTemplateId, internal, &error);

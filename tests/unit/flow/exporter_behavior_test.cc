@@ -289,6 +289,57 @@ TEST_F(ExporterBehaviorTest, PeriodicCacheExpiryGivesASteadyRate) {
   }
 }
 
+TEST_F(ExporterBehaviorTest, PeriodicCacheExpiryMayTakeSeconds) {
+  for (int second = 0; second < 120; ++second) {
+    run_export(1s, [&] {
+      if (second % 20 < 4) send_flow({}, 5);
+    });
+    if (second >= 70) {
+      ASSERT_NEAR(get_pps(), 1000, 250) << "at " << second;
+    }
+  }
+}
+
+TEST_F(ExporterBehaviorTest, PeriodicExporterWithOnlyLongFlowsIsNotSilent) {
+  for (int second = 0; second < 90; ++second) {
+    if (second % 15 == 0) send_flow({{kPacketDeltaCount, {15'000}}, {161, {15'000}}});
+    loop_.run_for(1s);
+    if (second >= 50) {
+      ASSERT_NEAR(get_pps(), 1e4, 2e3) << "at " << second;
+    }
+  }
+  loop_.run_for(3s);
+  EXPECT_EQ(get_pps(), -1);
+}
+
+TEST_F(ExporterBehaviorTest, TwoRecordsWithOneKeyAreNoActiveTimeout) {
+  for (const uint64_t duration_ms : {4000, 5000}) {
+    send_flow({{kSourceAddress, {1}},
+               {kInputInterface, {2}},
+               {kPacketDeltaCount, {2}},
+               {kStartMilliseconds, {kEpochMs, 8}},
+               {kEndMilliseconds, {kEpochMs + duration_ms, 8}}});
+    loop_.run_for(1s);
+  }
+  send_flow({{kPacketDeltaCount, {20'000}},
+             {kStartMilliseconds, {kEpochMs, 8}},
+             {kEndMilliseconds, {kEpochMs + 20'000, 8}}});
+  run_export(8s, [&] { send_flow({{kInputInterface, {2}}}); });
+  EXPECT_NEAR(get_pps(), 1e4, 1e3);
+}
+
+TEST_F(ExporterBehaviorTest, TotalsMayHaveAStartTimeAndADuration) {
+  export_long_flows(31s, [](uint64_t record_count, uint64_t now_ms) -> Elements {
+    return {{kPacketDeltaCount, {.size = 0}},
+            {kOctetDeltaCount, {.size = 0}},
+            {kPacketTotalCount, {100 * record_count}},
+            {kOctetTotalCount, {10'000 * record_count}},
+            {kStartMilliseconds, {now_ms - 10'000 * record_count, 8}},
+            {161, {10'000 * record_count}}};
+  });
+  EXPECT_NEAR(get_pps(), 1e5, 1.5e4);
+}
+
 TEST_F(ExporterBehaviorTest, ActiveTimeoutOfALongFlowIsNoExpiryPeriod) {
   for (int index = 0; index < 4; ++index) {
     loop_.run_for(30s);

@@ -324,6 +324,49 @@ TEST_F(FlowCollectorTest, DetectsNothingWhenHeavyTrafficMovesToAnotherLink) {
   EXPECT_TRUE(alerts_.empty());
 }
 
+TEST_F(FlowCollectorTest, LearnsOnlyOnceEveryExporterHasItsTemplate) {
+  FlowConfig config;
+  config.exporters[*parse_address("192.0.2.1")] = {{{1, LinkId{"a"}}}};
+  config.exporters[*parse_address("192.0.2.2")] = {{{1, LinkId{"b"}}}, {}, 1000};
+  collector_->set_config(config);
+  for (uint32_t step = 0; step < 400; ++step) {
+    export_sflow({{1, 2e4}}, 100ms, 1000);
+    std::string records;
+    for (int index = 0; index < 30; ++index) records += encode_flow(make_packet({}), 1, 1);
+    const std::string template_set = step == 200 ? encode_set(0, encode_flow_template()) : "";
+    collector_->add_datagram(
+        {"192.0.2.2", 1},
+        to_byte_span(encode_netflow(template_set + encode_set(256, records), 0, step)));
+  }
+  EXPECT_TRUE(alerts_.empty());
+  export_sflow({{1, 3e6}}, 4s, 1000);
+  EXPECT_FALSE(alerts_.empty());
+}
+
+TEST_F(FlowCollectorTest, BacklogOfAPauseIsNoNormalPeak) {
+  FlowStore store(1);
+  FlowMonitor monitor(loop_, store, {.is_enabled = false}, nullptr);
+  monitor.set_own_prefixes({*parse_prefix("198.18.0.0/24")});
+  const auto run_slices = [&](int slice_count, int sample_count) {
+    for (int slice = 0; slice < slice_count; ++slice) {
+      loop_.run_for(FlowStore::kSliceDuration);
+      for (int index = 0; index < sample_count; ++index)
+        store.add_header({build_digest_input(make_packet({}))}, 0, 1000, loop_.now());
+      monitor.close_slice(true);
+    }
+  };
+  const auto get_ceiling = [&] {
+    return monitor.find_ceilings(filter_.destination).value()[wire::VECTOR_TCP_SYN];
+  };
+  run_slices(100, 25);
+  const double ceiling_pps = get_ceiling();
+  loop_.run_for(5s);
+  monitor.close_slice(true);
+  run_slices(1, 525);
+  run_slices(100, 25);
+  EXPECT_LT(get_ceiling(), 1.3 * ceiling_pps);
+}
+
 TEST_F(FlowCollectorTest, DetectsARunningFloodAfterARestart) {
   export_sflow({{1, 2000}}, 20s);
   start_collector();

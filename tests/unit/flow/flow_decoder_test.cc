@@ -76,6 +76,16 @@ TEST_F(FlowDecoderTest, ReadsPacketSectionsOfFixedAndVariableLength) {
   }
 }
 
+TEST_F(FlowDecoderTest, FirstUnreadElementMayHaveAVariableLength) {
+  // interfaceName, ingressInterface and a vendor's element.
+  const std::string fields = encode_integers({300, 3, 82, 65535, 10, 4, 0x8001, 2, 0, 9}, 2);
+  const std::string record = "\003eth" + encode_integer(737, 4) + "xx";
+  const auto datagram =
+      decode(encode_ipfix(encode_set(2, fields) + encode_set(300, record + record)));
+  ASSERT_TRUE(datagram) << datagram.error().message;
+  EXPECT_EQ(datagram->records.at(1).input_ifindex, 737);
+}
+
 TEST_F(FlowDecoderTest, PaddingOfASectionIsNoPartOfThePacket) {
   const std::string fields = encode_integers({300, 2, 410, 2, 315, 128}, 2);
   const auto decode_section = [&](size_t exported_size) {
