@@ -1,4 +1,4 @@
-# Repeated datagrams collapse a slow control link
+# Repeated datagrams collapse a slow control link (partly open)
 
 **Found by** a tester, a model. With 4 Mbit/s between the victim's managers and the other members, and an alert every 1.5 s, 10 of 40 entries are limited within 30 s. With UDP blocked, all are within 0.7 s.
 
@@ -18,12 +18,12 @@ Each step, with 40 entries on real daemons and a busy host:
 | A rate per connection from the measured capacity (two runs) | 27, 29 | 40 |
 | The connections of a port share the rate, and an unmeasured one takes the others' capacity | 32 | 38 |
 | No datagrams while TCP progresses | 34 | 40 |
-| **One measuring burst per connection** (three runs) | 40 | 40 |
+| **One measuring burst per connection** (three runs) | 40, 40, 34 | 40 |
 | UDP blocked | 40 | 40 |
 
 Without that burst, TCP's initial windows had filled the buffer before the first datagram, and the measurement took 0.6 s, in which 4 MB were sent.
 
-**Left.** The slowest limit takes 8 to 9 s, and 1 s with UDP blocked. The cause was not traced. Slower links were not run.
+**Left.** The slowest limit takes 8 to 14 s, and 1 s with UDP blocked. One run of three missed the deadline for names. The cause was not traced. Slower links were not run.
 
 **Cost.** 16 kB per connection and direction. Under a flood on a link below 20 Mbit/s, datagrams start after 1 s and have less rate; that was run only on the unit tests' simulated path.
 

@@ -37,7 +37,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 ## Traces and paths
 
 - [A slow member off the flood's path delayed the limits of a new entry](bug-retry-budget-delays-new-entry.md)
-- [Repeated datagrams collapse a slow control link](bug-datagrams-collapse-slow-link.md)
+- [Repeated datagrams collapse a slow control link (partly open)](bug-datagrams-collapse-slow-link.md)
 - [A gap on many links made a member's whole answer invalid](bug-gap-on-many-links.md)
 - [A LAG's missing probe counted as a random loss, or as zero](bug-lag-probe-outage.md)
 - [A LAG's missing probe got the victim's own downloads limited](bug-lag-outage-limits-downloads.md)
