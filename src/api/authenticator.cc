@@ -39,6 +39,7 @@ Result<Principal> Authenticator::authenticate(std::string_view authorization,
         .and_then([&](const auto& identity) { return apply_grants(identity, oidc_.grants); })
         .map([&](Principal principal) {
           principal.session_start_time_us = get_issue_time_us(claims);
+          principal.is_from_provider = true;
           return principal;
         });
   };

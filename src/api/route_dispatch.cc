@@ -72,7 +72,8 @@ QueuedCall make_queued_call(Manager& manager, const Route& route, ApiCall call) 
   // The member's own calls precede its customers' reads.
   const bool is_bulk = route.is_bulk || (call.token.scope && route.method == "GET");
   if (call.token.scope) call.reply = conceal_error_details(call.reply);
-  const bool is_session = call.token.session_start_time_us.has_value();
+  // A provider's token may be an alert source's, which must work without a quorum.
+  const bool is_session = call.token.session_start_time_us && !call.token.is_from_provider;
   std::function<void(Result<>)> run = [&manager, &route,
                                        call = std::move(call)](Result<> result) mutable {
     if (result) result = run_handler(manager, route, call);

@@ -26,6 +26,7 @@ struct Principal {
   TokenRole role = TokenRole::kReadOnly;
   std::shared_ptr<const AccessScope> scope;       // Null: the whole member.
   std::optional<uint64_t> session_start_time_us;  // Of a session or a provider's token.
+  bool is_from_provider = false;
 };
 
 struct TokenConfig : Principal {

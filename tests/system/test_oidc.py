@@ -105,6 +105,8 @@ def test_sign_out_in_any_case_holds_at_a_replica_that_missed_it(start_lab, provi
     second.restart()
     response = wait_until(lambda: get_session(second, alice))
     assert_error(response, 503, "unavailable", "whether the session has ended")
+    alert, token = {"destination": VICTIM}, provider.fetch_access_token("carol")
+    wait_until(lambda: second.request("POST", "/v1/incidents", alert, token).status < 300)
     for node in others:
         node.restart()
     assert wait_until(lambda: {get_session(second, alice).status} - {503}) == {401}
