@@ -37,6 +37,8 @@ struct NodeRuntime::State {
   RestartChecks restart_checks;
   prometheus::Counter& reload_failures =
       get_counter("tls_reload_failures_total", "Reloads of the TLS files that were refused.");
+  prometheus::Gauge& reload_failure_gauge =
+      get_gauge("tls_reload_failed", "1 if the latest reload of the TLS files was refused.");
 
   Result<> load_revocation_lists() const {
     BIFROST_ASSIGN(const auto lists, read_revocation_lists(config.tls.ca_file));
@@ -51,8 +53,7 @@ struct NodeRuntime::State {
                                   return transport->set_credentials(credentials);
                                 })
                                 .and_then([&] { return load_revocation_lists(); });
-    get_gauge("tls_reload_failed", "1 if the latest reload of the TLS files was refused.")
-        .Set(result ? 0 : 1);
+    reload_failure_gauge.Set(result ? 0 : 1);
     if (result) {
       clear_warning("tls_reload");
       spdlog::info("reloaded the TLS files");

@@ -31,7 +31,7 @@ wire::SettingsVersion SettingsVersionTracker::build_version(const IncidentRecord
   if (has_quorum) previous_times_us_.clear();
   // A later opening follows every setting of the closed incidents that this replica lacks.
   uint64_t time_us = has_quorum ? 0 : target.alert->version.time_us;
-  uint64_t override_time_us = time_us;
+  uint64_t override_time_us = std::max<uint64_t>(time_us, 1);  // 0 would read as absent.
   for (const TargetTable::Entries& settings :
        {targets_.list_overlapping(RegisterKind::kOverride, destination),
         targets_.list_overlapping(RegisterKind::kRate, destination),

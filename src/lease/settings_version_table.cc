@@ -12,6 +12,18 @@ namespace {
 constexpr size_t kMaxLiftFilterCount = 8;
 constexpr int kMaxLiftedLinkCount = 64;
 
+// Any setting of a sender without that field may be an override.
+uint64_t get_override_time_us(const wire::SettingsVersion& version) {
+  return version.override_time_us() != 0 ? version.override_time_us() : version.time_us();
+}
+
+// If the stored times are equal, both may be that of a rate, which only `time_us` covers.
+bool lacks_override(const wire::SettingsVersion& version, uint64_t stored_time_us,
+                    uint64_t stored_override_time_us) {
+  const bool is_latest = stored_override_time_us == stored_time_us;
+  return (is_latest ? version.time_us() : get_override_time_us(version)) < stored_override_time_us;
+}
+
 }  // namespace
 
 bool SettingsVersionTable::raise_version(Asn requester, const wire::SettingsVersion& version) {
@@ -24,9 +36,9 @@ bool SettingsVersionTable::raise_version(Asn requester, const wire::SettingsVers
   destinations.emplace(entry.report_number, *destination);
   if (entries.size() > kMaxSettingsVersionCount)
     entries.erase(destinations.extract(destinations.begin()).mapped());
-  const bool has_new_override = version.override_time_us() > entry.override_time_us;
+  const bool has_new_override = get_override_time_us(version) > entry.override_time_us;
   if (has_new_override) {
-    entry.override_time_us = version.override_time_us();
+    entry.override_time_us = get_override_time_us(version);
     entry.withdrawn_links.clear();
   }
   if (version.time_us() <= entry.time_us) return has_new_override;
@@ -47,7 +59,7 @@ const SettingsVersionTable::Entry* SettingsVersionTable::find_entry(
 bool SettingsVersionTable::is_outdated(Asn requester, const wire::SettingsVersion& version) const {
   const Entry* entry = version.has_quorum() ? nullptr : find_entry(requester, version);
   return entry != nullptr && (version.time_us() < entry->time_us ||
-                              version.override_time_us() < entry->override_time_us);
+                              lacks_override(version, entry->time_us, entry->override_time_us));
 }
 
 std::vector<std::pair<Asn, wire::SettingsVersion>> SettingsVersionTable::list_recent_versions(
@@ -100,7 +112,7 @@ bool SettingsVersionTable::may_create_lease(Asn requester, const wire::SettingsV
     return now < lift.expiry_time && lift.links.contains(link) &&
            intersects_by_vector(lift.filter, filter);
   };
-  return version.override_time_us() >= entry->override_time_us &&
+  return !lacks_override(version, entry->time_us, entry->override_time_us) &&
          (version.time_us() >= entry->time_us || !entry->withdrawn_links.contains(link)) &&
          std::ranges::none_of(entry->lifts, is_lifted);
 }

@@ -111,6 +111,10 @@ prometheus::Counter& get_failure_counter() {
   return get_counter("roster_reload_failures_total", "Roster reloads that were refused.");
 }
 
+prometheus::Gauge& get_failure_gauge() {
+  return get_gauge("roster_reload_failed", "1 if the latest reload of the roster was refused.");
+}
+
 prometheus::Counter& get_received_error_counter() {
   return get_counter("received_roster_errors_total",
                      "Rosters from peers that were invalid, or could not be stored or read back.");
@@ -254,6 +258,7 @@ RosterLoader::RosterLoader(EventLoop& loop, RosterConfig config, Asn local_asn,
       signer_(local_asn, membership.signing_key) {
   // Exported from 0, so that the first failure is an increase.
   get_failure_counter();
+  get_failure_gauge();
   get_received_error_counter();
   holder_.subscribe([this] { update_signer(); });
 }
@@ -393,8 +398,7 @@ void RosterLoader::poll_files() {
 
 void RosterLoader::apply_membership(const Result<Membership>& membership) {
   const uint64_t current_version = installed_.roster->get_version();
-  get_gauge("roster_reload_failed", "1 if the latest reload of the roster's files was refused.")
-      .Set(membership ? 0 : 1);
+  get_failure_gauge().Set(membership ? 0 : 1);
   if (membership) clear_warning("roster_reload");
   if (!membership) {
     get_failure_counter().Increment();

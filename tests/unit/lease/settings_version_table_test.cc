@@ -29,7 +29,8 @@ TEST(SettingsVersionTableTest, RejectsOnlyLowerVersionOfSameDestinationWithoutQu
 
 TEST(SettingsVersionTableTest, MissedRateAllowsLeasesExceptWhereOneWasWithdrawn) {
   SettingsVersionTable table;
-  const wire::SettingsVersion current = make_settings_version(0, 5, true);
+  wire::SettingsVersion current = make_settings_version(0, 5, true);
+  current.set_override_time_us(1);
   table.raise_version(Asn{1}, current);
   table.record_withdrawal(Asn{1}, current, {"first"});
   const auto may_create = [&](uint64_t time_us, const char* link) {
@@ -39,6 +40,24 @@ TEST(SettingsVersionTableTest, MissedRateAllowsLeasesExceptWhereOneWasWithdrawn)
   EXPECT_FALSE(may_create(4, "first"));
   EXPECT_TRUE(may_create(4, "second"));
   EXPECT_TRUE(may_create(5, "first"));
+}
+
+TEST(SettingsVersionTableTest, VersionWithoutAnOverrideTimeCountsAsAnOverride) {
+  const auto may_create = [](uint64_t stored_override_time_us, uint64_t time_us,
+                             uint64_t override_time_us) {
+    SettingsVersionTable table;
+    wire::SettingsVersion version = make_settings_version(0, 5, true);
+    version.set_override_time_us(stored_override_time_us);
+    table.raise_version(Asn{1}, version);
+    version = make_settings_version(0, time_us, false);
+    version.set_override_time_us(override_time_us);
+    return table.may_create_lease(Asn{1}, version, {"edge"}, {*parse_prefix("10.0.0.0")}, {});
+  };
+  EXPECT_TRUE(may_create(3, 5, 0));
+  EXPECT_TRUE(may_create(0, 5, 2));
+  EXPECT_FALSE(may_create(0, 4, 0));
+  EXPECT_FALSE(may_create(0, 4, 2));
+  EXPECT_FALSE(may_create(3, 5, 2));
 }
 
 TEST(SettingsVersionTableTest, EvictsNeitherRepeatedVersionNorThatOfAnotherRequester) {
