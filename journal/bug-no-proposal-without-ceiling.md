@@ -10,3 +10,6 @@ gives the same observations. Proposing every group would have made one order lim
 **Cost:** Without a profile there is no signature, so the rule is for the whole vector. The proposal shows that loss.
 
 **Test:** `PrefixPolicyTest.LargestVectorIsProposedWhileNoProbeHasACeiling`.
+
+**Regression:** Another tester (a model) found that an order also limited the link's clients after 7 s, because they were the largest group behind its rule. Once the incident has a lease or an ordered rule,
+only those rules are proposed (`MissingBaselineTest`).

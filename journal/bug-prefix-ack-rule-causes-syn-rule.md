@@ -12,3 +12,6 @@ A rate is also unmeasured in the interval in which drops resume. A measured one 
 A crowd above the ceiling can still be misjudged until the measurement.
 
 **Tests:** `PrefixAckRuleTest`.
+
+**Regression:** Another tester (a model) found that an idle rule delayed a small SYN flood's name to 11.5 s. A counter that is unchanged for 6 s now shows an idle rule (`MissingBaselineTest`).
+While the rule drops ACKs, such a flood can stay unlimited.

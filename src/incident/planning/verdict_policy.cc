@@ -97,6 +97,14 @@ std::optional<wire::ProposalReason> find_proposal_reason(const PlanInput& input,
       assessment.traffic.sample_count < kMinGroupSampleCount) {
     return std::nullopt;
   }
+  // Behind a rule, or after an ordered flood, the largest group may be the clients.
+  std::set<TrafficFilter> rules;
+  for (const LimitKey& key : input.ordered_rules) rules.insert(key.rule);
+  for (const auto& [key, lease] : input.leases.get_leases()) rules.insert(key.rule);
+  if (!rules.empty()) {
+    if (!rules.contains(assessment.decision.filter)) return std::nullopt;
+    return wire::PROPOSAL_REASON_POSSIBLE_CROWD;
+  }
   const std::vector<LinkTraffic>& totals = stream.found.totals;
   const auto largest = std::ranges::max_element(totals, {}, &LinkTraffic::delivered_pps);
   if (largest - totals.begin() != assessment.group - stream.found_groups.data())

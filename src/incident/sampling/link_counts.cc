@@ -18,6 +18,8 @@ constexpr Duration kMinDropInterval = kEvidenceWindow;
 // The enforcer reads a counter every 5 s, or later if it stalls, so a rate of drops can be too high
 // by up to this factor.
 constexpr double kMaxDropRateError = 3;
+// A counter that is unchanged for this long has been read again, so its rule is idle.
+constexpr Duration kMinIdleCounterAge = 6s;
 // Behind a rule that is dropping, a second's count is within this factor of the rule's rates.
 constexpr double kMaxPassedRateError = 1.5;
 constexpr Duration kMaxCountLag =
@@ -193,6 +195,8 @@ LinkCounts::DropsByRule LinkCounts::measure_drops(Asn asn, const wire::Enforceme
       drops.last_rise_start_time = previous_report_time;
     // The enforcer reads the counter only now and then, so a short interval gives no rate.
     const Duration interval = time - drops.change_time;
+    if (interval < kMinDropInterval && drops.pps == 0)
+      drops.has_rate = interval >= kMinIdleCounterAge && packet_count == drops.packet_count;
     if (interval < kMinDropInterval) continue;
     drops.has_rate = !drops.has_rate || drops.pps > 0 || packet_count == drops.packet_count;
     drops.pps = static_cast<double>(packet_count - drops.packet_count) / to_seconds(interval);
