@@ -458,6 +458,12 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Audit log, reports and drop totals
 
+- [The list of spoofing links counted drops twice](bug-spoofing-list-counts-drops-twice.md)
+- [A retried note was in the audit log twice](bug-retried-note-audited-twice.md)
+- [The newest record named a rate that had lost](bug-newest-record-names-superseded-rate.md)
+- [An export included internal notes by default](bug-export-leaks-internal-notes.md)
+- [A short incident had more drops than offered packets](bug-drops-exceed-offered-volume.md)
+- [The audit log hid a return to the automatic rate](bug-audit-log-hides-automatic-rate.md)
 - [The audit log omitted an alert source](bug-audit-omits-alert-source.md)
 - [A second close silenced the detector without an audit record](bug-second-close-not-audited.md)
 - [A changed detector threshold was not audited if a later entry had the same prefix](bug-threshold-change-not-audited.md)
@@ -484,6 +490,9 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Roster, certificates and onboarding
 
+- [A prefix that moved from the roster to a publication lost its limits](bug-prefix-moves-to-publication.md)
+- [A partial BMP table withdrew a prefix again and again, and an old one came back at a restart](bug-bmp-partial-table.md)
+- [BMP peers with one link-local address counted as one peer](bug-bmp-link-local-peers.md)
 - [`config check` passed secrets that a daemon cannot read](bug-config-check-passes-unreadable-secrets.md)
 - [The prefix list lagged behind its `ETag`](bug-prefix-list-lags-its-etag.md)
 - [The prefix lists of lost signing keys stayed in force](bug-lost-keys-keep-prefix-list.md)
@@ -571,6 +580,18 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 ## Console, metrics, notifications and `doctor`
 
+- [The timeline ended a running flood again and again](bug-timeline-ends-limited-flood.md)
+- [A removed person kept access with the provider's token](bug-sign-out-spares-provider-tokens.md)
+- [A reflection that was stopped at its spoofer was shown as not limited](bug-request-limit-missing-from-summary.md)
+- [A public note on a wider incident reached no customer](bug-public-note-reaches-no-customer.md)
+- [A merged incident showed the start of its widest alert](bug-merged-incident-has-late-start.md)
+- [A later flood of one vector got no notification](bug-later-flood-of-one-vector-not-notified.md)
+- [The timeline ended a flood whose prefix had lost its protection](bug-flood-ends-when-prefix-loses-protection.md)
+- [Dialogs altered values that the operator had not touched](bug-dialogs-alter-untouched-values.md)
+- [A dialog replaced a colleague's later change](bug-dialog-replaces-later-change.md)
+- [Small faults of the console's navigation and layout](bug-console-navigation-and-layout.md)
+- [The console misreported unconfirmed changes](bug-console-misreports-unconfirmed-change.md)
+- [A customer could read the incidents of a prefix's previous holder](bug-claimed-prefix-shows-previous-holder.md)
 - [A refused certificate or roster, and an enforcer's reload, were only logged](bug-refused-reload-not-reported.md)
 - [A webhook's long outage lost notifications](bug-webhook-outage-loses-notification.md)
 - [A later proposal on the same link was not notified](bug-later-proposal-not-notified.md)

@@ -20,3 +20,9 @@ A tester (a model) showed each of these on the daemons.
 | A host behind an aggregate reports 2% of its flood, and at low rates sometimes `no_flood` | Its rates add only the drops of its own leases |
 | A close of one such host interrupts the others' limit for 0.25 to 2.5 s | `IncidentAggregator::is_obsolete` retires the aggregate before a replacement exists |
 | An idle IPv6 /56 beside a busy host has a ceiling of 1,000 pps | `sum_ceilings` adds 4 pps for each /64 without an entry |
+
+## Not reproduced
+
+An outside generator, which is not in the project, lost 19 to 21% of a VPN server's packets and 8% of a web server's requests under 923a3717.
+Both cases were rebuilt as patches of `bifrost-bench victims`, at a twentieth of the rates, and played once each at 2b96a19d: uneven WireGuard flows beside random UDP, and SYNs, NTP and random UDP 15 s apart.
+They lost 0.0% and 0.1%. The lab generates no ESP or GRE, so that does not show the bugs to be gone.
