@@ -9,7 +9,6 @@ The causes come from reading the source.
 | A starved probe's rate was off by 100% in one reading of nine runs | [Measurements](../docs/performance.md#an-overloaded-probe) with a paused capture thread | Not traced. [A likely cause](capture-overload.md#rates) has been fixed since, and the runs were not repeated |
 | A pcap stream of 45 Mpps has `stalled` and `capture_drops` gaps | `bifrost-bench probe` | [Its readers have too little headroom, and staging overflows](probe-throughput.md#a-buffer-in-the-probe) |
 | 4,096 host alerts in random order: 3,349 were answered in 70 s, and one reply of a /22's burst took 30 s on shared CPUs | A load script | The hosts stay about 1,000 separate targets, and each reply still formats all merged identifiers and limits. Not profiled |
-| A flood of the same vector gets no new notification while another flood of the incident has never paused | Reading | Floods are counted per incident |
 
 ## With a test
 
