@@ -10,7 +10,7 @@
 
 **Rejected:** Moving a failed notification to the end of the queue delivers a close before its opening.
 
-**Cost:** A notification for which alone the receiver times out or answers 502 delays the later ones until a restart. Other
+**Cost:** A notification for which alone the receiver times out or answers 502 [blocked the later ones](bug-webhook-502-blocks-queue.md). Other
 statuses still end the retries after 10 minutes.
 
 **Tests:** `WebhookSenderTest.KeepsNotificationsInOrderThroughALongOutage`. `KeepsOrderWhileReceiverIsUnavailable` now shows the

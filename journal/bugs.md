@@ -388,6 +388,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 - [An enforcer's restart let a partitioned replica undo a lift](bug-enforcer-restart-undoes-lift.md)
 - [Versions that were ahead of all clocks misordered and refused changes](bug-versions-ahead-of-clocks.md)
+- [A standby without the enforcer took over, and a limit expired](bug-takeover-without-enforcer.md)
 - [A driver without one of its own nodes kept the incident](bug-driver-lacks-own-node.md)
 - [A partitioned replica still overruled some lifts](bug-later-opening-overrules-lift.md)
 - [A missed rate blocked the last replica's new limits](bug-missed-rate-blocks-limits.md)
@@ -593,6 +594,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 - [The console misreported unconfirmed changes](bug-console-misreports-unconfirmed-change.md)
 - [A customer could read the incidents of a prefix's previous holder](bug-claimed-prefix-shows-previous-holder.md)
 - [A refused certificate or roster, and an enforcer's reload, were only logged](bug-refused-reload-not-reported.md)
+- [One notification that always got 502 blocked all later ones](bug-webhook-502-blocks-queue.md)
 - [A webhook's long outage lost notifications](bug-webhook-outage-loses-notification.md)
 - [A later proposal on the same link was not notified](bug-later-proposal-not-notified.md)
 - [A second wait for approval repeated the notification id](bug-approval-notification-after-mode-change.md)

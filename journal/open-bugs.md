@@ -9,6 +9,7 @@ The causes come from reading the source.
 | A starved probe's rate was off by 100% in one reading of nine runs | [Measurements](../docs/performance.md#an-overloaded-probe) with a paused capture thread | Not traced. [A likely cause](capture-overload.md#rates) has been fixed since, and the runs were not repeated |
 | A pcap stream of 45 Mpps has `stalled` and `capture_drops` gaps | `bifrost-bench probe` | [Its readers have too little headroom, and staging overflows](probe-throughput.md#a-buffer-in-the-probe) |
 | 4,096 host alerts in random order: 3,349 were answered in 70 s, and one reply of a /22's burst took 30 s on shared CPUs | A load script | The hosts stay about 1,000 separate targets, and each reply still formats all merged identifiers and limits. Not profiled |
+| A link that moves to another enforcer 54 s after its flood keeps its rule until 152 s after it, not 66 s | A tester (a model), on the daemons, in 2 of 2 runs | Probably `OrderService::needs_order_after_move` omits the lease from reports, so the victim forgets it, discovers it again, and assumes a flood at that time |
 
 ## With a test
 

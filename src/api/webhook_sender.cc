@@ -30,11 +30,33 @@ bool is_receiver_unavailable(const Result<HttpResponse>& response) {
   return !response || response->status >= 500 || response->status == 408 || response->status == 429;
 }
 
-// No notification causes these, so the next one would fail too.
+// These are caused by a notification only if the receiver accepts another one meanwhile.
 bool is_outage(const Result<HttpResponse>& response) {
   return is_receiver_unavailable(response) &&
          (!response || response->status < 500 ||
           (response->status >= 502 && response->status <= 504));
+}
+
+bool is_delivered(const Result<HttpResponse>& response) {
+  return response && response->status / 100 == 2;
+}
+
+Duration read_retry_after(const Result<HttpResponse>& response) {
+  if (!response) return 0s;
+  return get_retry_after(response->headers, SystemClock().wall_now(), kMaxWebhookRetryAfter);
+}
+
+bool is_throttled(const Result<HttpResponse>& response) {
+  return (response && response->status == 429) || read_retry_after(response) > 0s;
+}
+
+Result<HttpResponse> post_body(HttpClient& client, const std::string& target,
+                               const std::string& body) {
+  return client.send(
+      {"POST",
+       target,
+       body,
+       {{"Content-Type", "application/json"}, {"User-Agent", "bifrost/" BIFROST_VERSION}}});
 }
 
 }  // namespace
@@ -107,30 +129,46 @@ void WebhookSender::send_queued_bodies(const std::stop_token& stop) {
 }
 
 void WebhookSender::deliver_notification(Notification notification, const std::stop_token& stop) {
-  const HttpRequest request{
-      "POST",
-      config_.target,
-      notification.body,
-      {{"Content-Type", "application/json"}, {"User-Agent", "bifrost/" BIFROST_VERSION}}};
+  int outage_attempt_count = 0;
+  size_t later_index = 0;  // In `queue_`. It advances because later notifications may fail too.
+  bool follows_delivery = false;
   while (!stop.stop_requested()) {
-    const Result<HttpResponse> response = client_->send(request);
-    if (response && response->status / 100 == 2) {
+    const Result<HttpResponse> response = post_body(*client_, config_.target, notification.body);
+    if (is_delivered(response)) {
       return get_outcome_counter("delivered").Increment();
     }
     const std::string cause =
         response ? fmt::format("{} answered {}", config_.server_url, response->status)
                  : response.error().message;
-    const Duration retry_after =
-        response
-            ? get_retry_after(response->headers, SystemClock().wall_now(), kMaxWebhookRetryAfter)
-            : 0s;
+    Duration retry_after = read_retry_after(response);
+    const bool is_rejected =
+        (std::exchange(follows_delivery, false) && !is_throttled(response)) || !is_outage(response);
     std::unique_lock lock(mutex_);
-    if (!is_outage(response) && ++notification.attempt_count == config_.max_attempt_count) {
+    if (is_rejected && ++notification.attempt_count == config_.max_attempt_count) {
       spdlog::error("dropping a webhook notification after {} rejection(s): {}",
                     notification.attempt_count, cause);
       get_outcome_counter("dropped").Increment();
       queue_changed_.wait_for(lock, stop, retry_after, [] { return false; });
       return;
+    }
+    // Only another notification distinguishes an outage from a failure for this body alone.
+    if (is_outage(response) && !is_throttled(response) &&
+        ++outage_attempt_count >= config_.max_attempt_count && !queue_.empty() &&
+        !stop.stop_requested()) {
+      later_index %= queue_.size();
+      // `later` stays valid without `lock`, because only this thread erases from `queue_`.
+      const auto later = std::next(queue_.begin(), static_cast<ptrdiff_t>(later_index));
+      lock.unlock();
+      const auto later_response = post_body(*client_, config_.target, later->second.body);
+      lock.lock();
+      follows_delivery = is_delivered(later_response);
+      if (follows_delivery) {
+        queue_.erase(later);
+        get_outcome_counter("delivered").Increment();
+        continue;
+      }
+      ++later_index;
+      retry_after = read_retry_after(later_response);
     }
     const Duration delay = std::max(notification.retry_delay, retry_after);
     notification.retry_delay = std::min(2 * notification.retry_delay, kMaxWebhookRetryDelay);

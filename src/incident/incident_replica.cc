@@ -169,9 +169,11 @@ bool IncidentReplica::has_healthy_remote_driver() const {
 }
 
 void IncidentReplica::check_missing_nodes(wire::DriverReport& report) {
-  if (std::ranges::none_of(
-          list_missing_nodes(report, environment_.local_asn, environment_.probes.get_links()),
-          std::bind_front(&ReplicaSet::reaches_nodes, &replicas_))) {
+  const std::vector<Link>& links = environment_.probes.get_links();
+  // A report shows no failed renewal, so a lease that this replica cannot renew would expire.
+  if (std::ranges::none_of(list_missing_nodes(report, environment_.local_asn, links),
+                           std::bind_front(&ReplicaSet::reaches_nodes, &replicas_)) ||
+      !replicas_.reaches_nodes(list_used_enforcers(report, environment_.local_asn, links))) {
     return missing_node_since_.reset();
   }
   missing_node_since_ = missing_node_since_.value_or(loop_.now());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "incident/findings/lease_lists.h"
 #include "trace/probe_nodes.h"
 
 namespace bifrost {
@@ -27,6 +28,20 @@ std::set<std::vector<NodeId>> list_missing_nodes(const wire::DriverReport& repor
     }
   }
   return nodes;
+}
+
+std::vector<NodeId> list_used_enforcers(const wire::DriverReport& report, Asn local_asn,
+                                        std::span<const Link> links) {
+  auto leases = list_all_leases(report.findings());
+  leases.push_back(&report.findings().redirect().lease());
+  std::vector<NodeId> enforcers;
+  for (const auto* lease : leases) {
+    if (lease->asn() != local_asn.value || lease->status().expires_in_ms() == 0) continue;
+    const auto link = std::ranges::find(links, LinkId{lease->status().limit().link()}, &Link::id);
+    if (link != links.end() && !link->enforcer_name.empty())
+      enforcers.push_back({local_asn, Role::kEnforcer, link->enforcer_name});
+  }
+  return enforcers;
 }
 
 }  // namespace bifrost

@@ -16,4 +16,8 @@ namespace bifrost {
 std::set<std::vector<NodeId>> list_missing_nodes(const wire::DriverReport& report, Asn local_asn,
                                                  std::span<const Link> links);
 
+// Returns the enforcers of `local_asn` at which the driver of `report` renews a lease.
+std::vector<NodeId> list_used_enforcers(const wire::DriverReport& report, Asn local_asn,
+                                        std::span<const Link> links);
+
 }  // namespace bifrost

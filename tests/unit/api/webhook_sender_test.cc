@@ -105,6 +105,52 @@ TEST(WebhookSenderTest, KeepsNotificationsInOrderThroughALongOutage) {
   }
 }
 
+TEST(WebhookSenderTest, NotificationsThatAlwaysGet502DoNotBlockLaterOnes) {
+  const double initial_drop_count = get_dropped_notification_count();
+  int request_count = 0;
+  std::vector<std::string> delivered_bodies;
+  std::latch is_queued(1);
+  std::latch is_done(1);
+  const auto handle = [&](const std::string& body) -> Result<HttpResponse> {
+    is_queued.wait();
+    // The limit of `request_count` ends the test if the queue is blocked.
+    if (body == "502" && ++request_count < 100) return HttpResponse{502};
+    if (delivered_bodies.size() == 5) return HttpResponse{204};
+    delivered_bodies.push_back(body);
+    if (delivered_bodies.size() == 5) is_done.count_down();
+    return HttpResponse{204};
+  };
+  WebhookSender sender({.max_attempt_count = 3, .first_retry_delay = 0s},
+                       std::make_unique<FakeWebhookClient>(handle));
+  for (const char* body : {"502", "502", "1", "2", "3", "4", "5"}) sender.enqueue(body);
+  is_queued.count_down();
+  is_done.wait();
+  EXPECT_THAT(delivered_bodies, testing::ElementsAre("1", "2", "3", "4", "5"));
+  EXPECT_EQ(get_dropped_notification_count() - initial_drop_count, 1);
+}
+
+TEST(WebhookSenderTest, OutageLosesNoNotificationWhicheverRequestEndsIt) {
+  for (int failure_count = 1; failure_count < 20; ++failure_count) {
+    int request_count = 0;
+    std::vector<std::string> delivered_bodies;
+    std::latch is_queued(1);
+    std::latch is_done(3);
+    const auto handle = [&](const std::string& body) -> Result<HttpResponse> {
+      is_queued.wait();
+      if (++request_count <= failure_count) return HttpResponse{502};
+      delivered_bodies.push_back(body);
+      is_done.count_down();
+      return HttpResponse{204};
+    };
+    WebhookSender sender({.max_attempt_count = 3, .first_retry_delay = 0s},
+                         std::make_unique<FakeWebhookClient>(handle));
+    for (const char* body : {"1", "2", "3"}) sender.enqueue(body);
+    is_queued.count_down();
+    is_done.wait();
+    EXPECT_THAT(delivered_bodies, testing::UnorderedElementsAre("1", "2", "3")) << failure_count;
+  }
+}
+
 TEST(WebhookSenderTest, WaitsForRetryAfter) {
   std::vector<TimePoint> times;
   std::latch is_done(2);
