@@ -172,6 +172,12 @@ TEST_F(VictimMonitorTest, DownloadWhoseRequestsAllPassAMissingLagProbeIsNotUnpro
   }
 }
 
+TEST_F(VictimMonitorTest, KnownIssueManyDownloadsWhoseRequestsAllPassAMissingLagProbeAreUnproven) {
+  serve_acks_on_partial_lag(0);
+  const size_t unproven_count = count_unproven_samples();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unproven_count, 0), "unproven_count");
+}
+
 TEST_F(VictimMonitorTest, SlowProbeOfAnotherLinkDoesNotDelayTheMeasurement) {
   slow_link_ = {"other"};
   for (const uint64_t inbound_count : {uint64_t{0}, kOutboundCount, kOutboundCount}) {
