@@ -10,6 +10,7 @@ twice the victim's own matching queries, which its member counts in the same rou
 
 On real daemons, the rule beside real queries ended 99 and 100 s after the attack in two runs, and in simulated time within 80 s.
 Keeping the bound through a probe's outage did not change that. A late report of the attack's last drops is suspected.
+An expected-failure unit test did not show it: there the rule ended after 68 s.
 
 **Cost.** Forged requests below twice those queries, or without a probe below the rule's rate, keep no rule by their count.
 

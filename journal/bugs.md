@@ -259,6 +259,7 @@ Each note has one bug's finder, symptom, cause, fix or failed attempts, cost and
 
 - [A rule on forged requests dropped a second site's queries by default](bug-undeclared-site-loses-queries.md)
 - [A second upstream was limited and listed as a spoofer](bug-second-upstream-named-as-spoofer.md)
+- [A second spoofer without the first one's signature got no rule](bug-second-spoofer-lacks-signature.md)
 - [A lift did not end an ordered rule on the requests](bug-lift-ignores-request-order.md)
 - [Signs of real queries did not hold for 10 minutes](bug-signs-of-real-queries-forgotten.md)
 - [Closes and aggregates ignored the leases on a reflection's requests](bug-request-leases-lack-life-cycle.md)

@@ -6,6 +6,7 @@
 
 #include "common/protocol_limits.h"
 #include "reflection/reflection_text.h"
+#include "reflection/surplus_replies.h"
 
 namespace bifrost {
 namespace {
@@ -113,7 +114,10 @@ void ReflectionController::record_samples(const WeightedSamples& samples,
     if (tracer == nullptr || (is_history && tracer->has_replies())) continue;
     // Past replies start a search only if a limit still matches them.
     if (is_history) replies.fraction = 0;
-    tracer->record_replies(replies, find_reflectors(replies, port, groups, normal));
+    std::vector<IpAddress> reflectors = find_reflectors(replies, port, groups, normal);
+    std::ranges::copy(find_surplus_reflectors(samples, port, groups, normal),
+                      std::back_inserter(reflectors));
+    tracer->record_replies(replies, reflectors);
   }
   for (RequestTracer& tracer : tracers_ | std::views::values) tracer.record_profile(normal);
 }

@@ -1,4 +1,6 @@
 // Rules on a reflection's requests have the life cycle of other rules, and spare real queries.
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/incident/reflection_fixture.h"
 
 namespace bifrost {
@@ -237,6 +239,17 @@ TEST_F(RequestRuleTest, SecondUpstreamWithOnlyRealQueriesIsNoEntry) {
   start_limited_attack();
   expect_request_links_throughout({"c-edge"}, 30s);
   EXPECT_EQ(get_links(get_reflection().entries()), Names{"c-edge"});
+}
+
+// One rule for the hosts' replies and one for their requests would fit.
+TEST_F(RequestRuleTest, KnownIssueRefusedRequestRuleIsPlacedAtAFullMember) {
+  max_rules_ = 4;
+  start_alliance();
+  const std::vector<Flow*> floods = attack_hosts(5, {"b-edge2", "b-edge"}, 500, 2s);
+  run_for(40s);
+  double request_pps = 0;
+  for (const Flow* forged : floods) request_pps += measure_delivered_pps(*forged, 1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(request_pps, 100), "request_pps");
 }
 
 TEST_F(RequestRuleTest, ClientBetweenTwoPollsGetsARuleAtOnce) {
