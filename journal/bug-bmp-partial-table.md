@@ -12,7 +12,7 @@ A restarted replica also protected a withdrawn prefix again for 10 s.
 Until then, a session amends the latest publication and keeps its time, so an amendment of an old disk's list loses to the later list.
 It withdraws only a prefix that the router has withdrawn and that no other peer can still announce.
 
-**Cost:** A router that sends no update, or sends updates without a pause and no End-of-RIB, keeps the prefixes that it no longer has for 30 minutes.
+**Cost:** A router that sends no update, or sends updates [at a transfer's rate](bug-bmp-transfer-without-end-of-rib.md) and no End-of-RIB, keeps the prefixes that it no longer has for 30 minutes.
 An announcement whose amendment has lost awaits the session's next change or the transfer's end.
 
 **Left:** A transfer that stalls for 10 s on a live connection counts as complete, since some routers send no End-of-RIB.

@@ -10,9 +10,12 @@ namespace {
 
 constexpr Duration kBmpPublicationInterval = 1s;
 // BMP marks the end of each peer's table and family, but not which of them follow. The transfer has
-// ended once none of its updates has arrived for this long.
+// ended once it has made no progress for this long.
 constexpr Duration kRetentionTimeout = 10s;
-// For a router that sends no update, or that sends updates without a pause and no End-of-RIB.
+// FRR sends no End-of-RIB for a peer that comes up after the BMP session, so only the rate
+// distinguishes a transfer from that peer's later updates.
+constexpr uint64_t kTransferBatchUpdateCount = 100;
+// For a router that sends no update, or that sends updates at a transfer's rate and no End-of-RIB.
 constexpr Duration kMaxTransferDuration = 30min;
 // Lets the loop read what follows a change in the socket, such as the session's end.
 constexpr Duration kInputReadDelay = 100ms;
@@ -41,6 +44,26 @@ uint64_t get_wall_time_us(const EventLoop& loop) {
 
 std::string get_payload(const Publication* publication) {
   return publication != nullptr ? publication->message.payload() : std::string();
+}
+
+// True for the transfer's first update, one that changes a selected prefix, and a batch's last.
+bool has_transfer_progress(const BmpSession::Counters& before, const BmpSession::Counters& after) {
+  return after.transfer_update_count != before.transfer_update_count &&
+         (before.transfer_update_count == 0 || after.change_count != before.change_count ||
+          after.transfer_update_count / kTransferBatchUpdateCount !=
+              before.transfer_update_count / kTransferBatchUpdateCount);
+}
+
+// Publishes the chunks of the source's publication again if its time is before `min_time_us`.
+Result<> renew_publication(PublicationExchange& exchange, const std::string& source,
+                           uint64_t min_time_us) {
+  const Publication* published = exchange.find_own_publication(source);
+  if (published == nullptr || published->content.time_us() >= min_time_us) return {};
+  wire::Publication content;
+  content.set_source(source);
+  content.set_time_us(min_time_us);
+  content.set_manager(exchange.get_local_node().name);
+  return exchange.publish_content(std::move(content), published->chunks);
 }
 
 struct TableUpdate {
@@ -169,10 +192,8 @@ size_t BmpStation::handle_input(Router& router, std::string_view input) {
     close_connection(router, consumed_count.error().message);
     return input.size();
   }
-  if (after.transfer_update_count != before.transfer_update_count &&
-      loop_.now() < router.transfer_deadline) {
+  if (has_transfer_progress(before, after) && loop_.now() < router.transfer_deadline)
     extend_retention(router, kRetentionTimeout);
-  }
   if (after.malformed_count != before.malformed_count) {
     static FaultCounter counter("bmp_malformed_total", "Reads with a malformed BMP message.");
     counter.record(loop_, "skipped a malformed BMP message of router {}", router.address);
@@ -191,8 +212,9 @@ void BmpStation::schedule_after_input(Router& router, Timer& timer, Duration del
 }
 
 void BmpStation::extend_retention(Router& router, Duration timeout) {
-  schedule_after_input(router, router.retention_timer, timeout, [&router] {
+  schedule_after_input(router, router.retention_timer, timeout, [this, &router] {
     router.session->finish_transfer();
+    router.transfer_deadline = loop_.now();
     router.task.request_run();
     const BmpSession::Counters& counters = router.session->get_counters();
     if (counters.monitored_update_count > 0 || counters.ignored_pre_policy_count == 0) return;
@@ -292,7 +314,16 @@ void BmpStation::refresh_conflicting_table(Router& router) {
 
 void BmpStation::publish_source(const std::string& source, uint64_t time_us, ChunkList chunks) {
   is_publishing_ = true;
-  const Result<> result = exchange_.publish_prefixes(source, time_us, std::move(chunks));
+  Result<> result = exchange_.publish_prefixes(source, time_us, std::move(chunks));
+  // Equal chunks keep their time, such as an amendment's, but a complete table must supersede every
+  // publication from before the transfer's end.
+  const auto router = routers_.find(source);
+  if (result && time_us != kAmendmentTimeUs && router != routers_.end() && router->second.session &&
+      !router->second.session->is_partial()) {
+    const uint64_t transfer_age_us = (loop_.now() - router->second.transfer_deadline) / 1us;
+    if (transfer_age_us < time_us)
+      result = renew_publication(exchange_, source, time_us - transfer_age_us);
+  }
   is_publishing_ = false;
   result ? clear_warning("publish_" + source)
          : set_warning("publish_" + source,

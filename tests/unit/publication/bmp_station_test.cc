@@ -123,5 +123,29 @@ TEST_F(BmpStationTest, PartialTableKeepsAnotherReplicasPrefixesInEveryPublicatio
             parse_prefixes({"10.1.1.0/24", "10.1.2.0/24", "10.1.3.0/24", "10.1.4.0/24"}));
 }
 
+TEST_F(BmpStationTest, PrefixThatIsNotAnnouncedAgainIsWithdrawnDespiteInfrequentUpdates) {
+  publish_table(1, 10, {"10.1.1.0/24", "10.1.2.0/24"});
+  router_->write(announcement_);
+  run_until_published(30s);
+  ASSERT_EQ(list_published(), parse_prefixes({"10.1.1.0/24", "10.1.2.0/24"}));
+  for (int index = 0; index < 30 && table_read_count_ == 1; ++index) {
+    router_->write(encode_bmp(BmpMessageType::kRouteMonitoring,
+                              encode_update("", kPathFrom65002, "18090001"), 2));
+    run_until_published(1s);
+  }
+  EXPECT_EQ(list_published(), parse_prefixes({"10.1.1.0/24"}));
+}
+
+TEST_F(BmpStationTest, CompleteTableThatEqualsItsAmendmentSupersedesAnOlderPublication) {
+  router_->write(announcement_);
+  run_until_published(30s);  // The amendment.
+  run_until_published(30s);  // The transfer's end.
+  const Publication* publication = get_node(11).exchange.find_own_publication(kSource);
+  ASSERT_NE(publication, nullptr);
+  EXPECT_GT(publication->content.time_us(),
+            (socket_loop_.wall_now() - 1h).time_since_epoch() / 1us);
+  EXPECT_EQ(list_published(), parse_prefixes({"10.1.1.0/24"}));
+}
+
 }  // namespace
 }  // namespace bifrost
