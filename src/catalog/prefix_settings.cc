@@ -27,7 +27,7 @@ void widen_prefixes(std::vector<Prefix>& prefixes, size_t max_count) {
 // Returns the longest entry that contains `destination` and has `setting`, or null.
 template <typename T>
 const PrefixSettings* find_entry(std::span<const PrefixSettings> entries, const Prefix& destination,
-                                 std::optional<T> PrefixSettings::*setting) {
+                                 std::optional<T> PrefixSettings::* setting) {
   const PrefixSettings* longest = nullptr;
   for (const PrefixSettings& entry : entries) {
     if (entry.*setting && entry.prefix.contains(destination) &&
@@ -40,7 +40,7 @@ const PrefixSettings* find_entry(std::span<const PrefixSettings> entries, const 
 
 template <typename T>
 std::optional<T> find_setting(std::span<const PrefixSettings> entries, const Prefix& destination,
-                              std::optional<T> PrefixSettings::*setting) {
+                              std::optional<T> PrefixSettings::* setting) {
   const PrefixSettings* entry = find_entry(entries, destination, setting);
   return entry == nullptr ? std::nullopt : entry->*setting;
 }

@@ -72,7 +72,7 @@ double get_total_pps(const Findings& findings) {
 }
 
 // Moves the entries of `findings` to `entries`.
-void take_entries(Findings& findings, double UnitedEntry::*rate,
+void take_entries(Findings& findings, double UnitedEntry::* rate,
                   std::map<DirectedLink, UnitedEntry>& entries) {
   for (size_t index = 0; index < kEntryLists.size(); ++index) {
     auto& list = *(findings.*kEntryLists[index])();
